@@ -282,9 +282,16 @@ impl Admissions {
         let Some(end) = self.unread.iter().rposition(|&byte| byte == b'\n') else { return Ok(None) };
         let lines = self.unread.split_to(end + 1);
         // Checked as a whole, the text need not be checked again string by string.
-        let lines = str::from_utf8(&lines).map_err(|error| Error::Malformed(error.to_string()))?;
+        let mut lines = str::from_utf8(&lines).map_err(|error| Error::Malformed(error.to_string()))?;
         let (mut admissions, mut heartbeat) = (Vec::with_capacity(end / LINE_BYTES_USUAL + 1), None);
-        for line in serde_json::Deserializer::from_str(lines).into_iter() {
+        while !lines.is_empty() {
+            if let Some((admission, rest)) = usual_line(lines) {
+                admissions.push(admission);
+                (lines, heartbeat) = (rest, None);
+                continue;
+            }
+            let mut values = serde_json::Deserializer::from_str(lines).into_iter();
+            let Some(line) = values.next() else { break };
             heartbeat = match line? {
                 Line { cursor, id: Some(id), admitted_at_ms: Some(admitted_at_ms), body, .. } => {
                     admissions.push(Admission { cursor, id, admitted_at_ms, body });
@@ -292,6 +299,7 @@ impl Admissions {
                 }
                 line => Some(self.note_heartbeat(line)?),
             };
+            lines = lines[values.byte_offset()..].trim_ascii_start();
         }
         let last = heartbeat.or_else(|| Some(admissions.last()?.cursor.clone()));
         self.cursor = last.or(self.cursor.take());
@@ -349,6 +357,23 @@ impl Admissions {
     }
 }
 
+/// An admission that is written just as nodes write them, and the text behind it. That takes a fraction of a JSON parser's time.
+fn usual_line(text: &str) -> Option<(Admission, &str)> {
+    let (cursor, text) = text.strip_prefix(r#"{"cursor":""#)?.split_once('"')?;
+    let (id, text) = text.strip_prefix(r#","id":""#)?.split_at_checked(2 * TransactionId::SIZE)?;
+    let text = text.strip_prefix(r#"","admitted_at_ms":"#)?;
+    let (time, text) = text.split_at(text.bytes().position(|byte| !byte.is_ascii_digit())?);
+    let (body, text) = match text.strip_prefix(r#","body":""#).and_then(|text| text.split_once('"')) {
+        Some((body, text)) => (Some(BASE64.decode(body.as_bytes()).ok()?.into()), text),
+        None => (None, text),
+    };
+    let cursor = (!cursor.contains('\\')).then(|| cursor.into())?;
+    Some((
+        Admission { cursor, id: id.parse().ok()?, admitted_at_ms: time.parse().ok()?, body },
+        text.strip_prefix("}\n")?,
+    ))
+}
+
 fn some_id<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<TransactionId>, D::Error> {
     crate::replies::id(deserializer).map(Some)
 }
@@ -356,4 +381,24 @@ fn some_id<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Transact
 fn base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Bytes>, D::Error> {
     let text = String::deserialize(deserializer)?;
     Ok(Some(BASE64.decode(text.as_bytes()).map_err(D::Error::custom)?.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_usual_line_is_read_as_the_json_parser_would_read_it_and_any_other_is_left_to_that() {
+        let id = TransactionId { created_ms: 7, hash: [0xa5; 32] };
+        let line = |cursor, more| format!("{{\"cursor\":\"{cursor}\",\"id\":\"{id}\",\"admitted_at_ms\":9{more}}}\n");
+        for text in [line("0a-5.g~x", ""), line("é", r#","body":"AQID""#)] {
+            let Line { cursor, id, admitted_at_ms, body, .. } = serde_json::from_str(&text).unwrap();
+            let admission = Admission { cursor, id: id.unwrap(), admitted_at_ms: admitted_at_ms.unwrap(), body };
+            assert_eq!(usual_line(&format!("{text}next")), Some((admission, "next")));
+            assert!(text.char_indices().all(|(at, _)| usual_line(&text[..at]).is_none()));
+        }
+        for text in [line(r"a\/b", ""), line("a", ".5"), line("a", r#","later":1"#), line("a", r#","body":"A\/ID""#)] {
+            assert_eq!(usual_line(&text), None);
+        }
+    }
 }

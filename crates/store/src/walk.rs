@@ -45,7 +45,7 @@ impl Walk {
         shared: &Shared,
         limit: Position,
         wanted: impl Fn(&TransactionId) -> bool,
-        mut visit: impl FnMut(&Record) -> bool,
+        mut visit: impl FnMut(Record) -> bool,
     ) -> Option<Reached> {
         let (tail, after, mut bytes) = (shared.tail(), self.after, 0);
         let Some(chunks) = tail.after(after) else {
@@ -62,8 +62,9 @@ impl Walk {
                 return Some(Reached::Midway);
             }
             *self = Self::after(position);
-            let kept = wanted(chunk.id(at)).then(|| chunk.record(at)).filter(&mut visit);
-            bytes += kept.map_or(0, |record| record.transaction.size());
+            if wanted(chunk.id(at)) && visit(chunk.record(at)) {
+                bytes += chunk.place(at).size as usize;
+            }
         }
         Some(Reached::End)
     }
@@ -74,7 +75,7 @@ impl Walk {
         &mut self,
         shared: &Shared,
         limit: Position,
-        mut visit: impl FnMut(&Record) -> bool,
+        mut visit: impl FnMut(Record) -> bool,
     ) -> Result<Reached, ReadError> {
         let in_memory_from = shared.tail().start();
         let limit = limit.min(in_memory_from);
@@ -108,9 +109,10 @@ impl Walk {
                 }
                 _ => on_boundary = true,
             }
-            let Some((_, record)) = found.as_ref().filter(|(_, record)| record.position < limit) else {
+            let found_at = found.as_ref().map(|&(offset, _)| offset);
+            let Some((_, record)) = found.filter(|(_, record)| record.position < limit) else {
                 self.after = self.after.max(Position::new(segment.number() + 1, 0).min(limit).previous());
-                self.bookmark = found.and_then(|(offset, _)| bookmark(offset));
+                self.bookmark = found_at.and_then(bookmark);
                 return Ok(Reached::Midway);
             };
             if record.position > self.after {

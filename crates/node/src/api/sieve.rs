@@ -63,7 +63,8 @@ pub(super) struct KeySetRoom(Arc<Semaphore>);
 
 impl Shard {
     pub fn has(self, number: u32) -> bool {
-        u64::from(number) % self.count == self.index
+        // Most feeds take all, and are spared the division.
+        self.count == NonZeroU64::MIN || u64::from(number) % self.count == self.index
     }
 }
 

@@ -44,7 +44,7 @@ impl Index {
 
     fn probe(&self, id: &TransactionId) -> impl Iterator<Item = &AtomicU64> + use<'_> {
         let home = self.home(id);
-        self.slots[home..].iter().chain(&self.slots[..home])
+        (home..home + self.slots.len()).map(|at| &self.slots[at & (self.slots.len() - 1)])
     }
 }
 
