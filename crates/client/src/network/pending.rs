@@ -20,6 +20,10 @@ use crate::holders::Holders;
 use crate::replies::{Cause, Reply};
 use crate::{Answer, Moment, Status, SubmitOptions};
 
+/// A node that is down may hold what the others find too old, and would say `accepted`. Nodes that come back from one outage do
+/// so at about the same time, so what holds up others waits so long for that.
+const STALE_WAIT: Duration = Duration::from_secs(10);
+
 pub(super) struct Pending {
     /// The parents and the payload, for as long as they may be given another envelope.
     contents: Option<(Vec<TransactionId>, Vec<u8>)>,
@@ -138,12 +142,23 @@ impl Pending {
         Some(Err(SubmitError::Unconfirmed { sent: std::mem::take(&mut self.sent), why }))
     }
 
+    /// For the end of a round. The patience is for when no node serves, and others must not spend it behind this one.
+    pub fn note_that_it_holds_up_others(&mut self) {
+        if !self.may_be_wrapped_anew() && self.is_too_old(|_| true) {
+            self.tries.shorten_patience(STALE_WAIT);
+        }
+    }
+
     /// Whether only a new envelope can get it through. A node that is down and was never sent it could have it only from
     /// a peer, and then the node that finds it too old would have heard of it too.
     fn is_too_old_for_good(&self) -> bool {
+        self.is_too_old(|address| self.is_own && !self.tries.was_accepted && !self.doubts.contains(address))
+    }
+
+    /// Whether all nodes have said so in this round, but for those that are down and may be.
+    fn is_too_old(&self, may_be_down: impl Fn(&String) -> bool) -> bool {
         let has_no_say = |address, setback: &Setback| {
-            let was_never_sent = self.is_own && !self.tries.was_accepted && !self.doubts.contains(address);
-            was_never_sent && matches!(setback, Setback::Failed(_) | Setback::Silent(_))
+            matches!(setback, Setback::Failed(_) | Setback::Silent(_)) && may_be_down(address)
         };
         let heard = self.tries.round().iter().filter(|(address, setback)| !has_no_say(address, setback));
         heard.map(|(_, setback)| setback.outdated_at_ms().is_some()).reduce(|all, it| all && it).unwrap_or(false)

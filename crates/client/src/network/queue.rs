@@ -61,6 +61,7 @@ impl Network {
             aside,
             aside_bytes: 0,
             count: 0,
+            latest_accepted: 0,
             round_at: Instant::now(),
             round_rest: ROUND_REST[0],
             accepted_at: None,
@@ -98,6 +99,8 @@ struct Queue<'a, F> {
     aside_bytes: usize,
     /// How many it has taken.
     count: u64,
+    /// The highest number among the lines that were accepted.
+    latest_accepted: u64,
     round_at: Instant,
     round_rest: Duration,
     accepted_at: Option<Instant>,
@@ -211,6 +214,9 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
         }
         for mut line in std::mem::take(&mut self.batch) {
             let is_its_own_fault = !self.options.wait_for_parents && line.pending.is_its_own_fault();
+            if line.number < self.latest_accepted || !self.input.is_empty() {
+                line.pending.note_that_it_holds_up_others();
+            }
             match self.network.end_round(&mut line.pending) {
                 None if is_its_own_fault || line.is_aside => self.set_aside(line),
                 None => again.push(line),
@@ -262,6 +268,9 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
     fn answer(&mut self, line: Line<F>, outcome: Result<Receipt, SubmitError>) {
         if line.is_aside {
             self.aside_bytes -= line.pending.size + OVERHEAD;
+        }
+        if outcome.is_ok() {
+            self.latest_accepted = self.latest_accepted.max(line.number);
         }
         (line.reply)(outcome);
     }
