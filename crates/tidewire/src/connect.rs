@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use std::path::{Path, PathBuf};
-use tidewire_client::Client;
+use tidewire_client::{Client, Error};
 
 #[derive(Args)]
 #[group(id = "connect")]
@@ -48,12 +48,23 @@ impl Flags {
             let client = client_for(address).map(|client| if self.is_operator { client.as_operator() } else { client });
             token.iter().fold(client, |client, token| client?.with_token(token))
         };
-        Ok(self.api.iter().map(client).collect::<Result<_, _>>()?)
+        Ok(self.api.iter().map(client).collect::<Result<_, _>>().inspect_err(end_at_a_wrong_address)?)
     }
 }
 
+/// As for any other mistake in the command line. Clap itself would repeat the address, which may have a password.
+pub fn end_at_a_wrong_address(error: &Error) {
+    if let Error::Address(_) = error {
+        end_at_a_wrong_flag(error);
+    }
+}
+
+pub fn end_at_a_wrong_flag(why: impl std::fmt::Display) -> ! {
+    clap::Error::raw(clap::error::ErrorKind::ValueValidation, format!("{why}\n")).exit()
+}
+
 /// The address may be the node's own setting. `[::]` would be dialled as `[::1]`, which many containers lack.
-pub fn client_for(address: &str) -> Result<Client, tidewire_client::Error> {
+pub fn client_for(address: &str) -> Result<Client, Error> {
     Client::new(&address.strip_prefix("[::]:").map_or_else(|| address.into(), |port| format!("127.0.0.1:{port}")))
 }
 

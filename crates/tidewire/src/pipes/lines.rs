@@ -12,6 +12,7 @@ use tidewire_client::Transaction;
 const LINE_SIZE_MAX: usize = 2 * Transaction::SIZE_MAX + 64;
 const NOT_TEXT: &str =
     "it has a zero byte, so it is not UTF-8 text. Save it as that, or write binary payloads in hex or base64";
+const NOT_UTF_16: &str = "it is not valid UTF-16, as when a file is cut short";
 
 /// Lines without their ends, as they come. Text that begins with a byte order mark, as Windows saves it, is made UTF-8.
 ///
@@ -21,28 +22,31 @@ pub(super) fn lines(input: impl Read + Send + 'static) -> impl Iterator<Item = R
     let lines = std::iter::once(input).flat_map(|input| {
         let mut text = Some(open(input));
         std::iter::from_fn(move || {
-            let (mut rest, end) = match text.take()? {
+            let (mut rest, end, is_wide) = match text.take()? {
                 Ok(opened) => opened,
                 Err(error) => return Some(Err(error)),
             };
             let line = read_line(&mut rest, end).transpose()?;
-            text = line.is_ok().then_some(Ok((rest, end)));
-            Some(line)
+            text = line.is_ok().then_some(Ok((rest, end, is_wide)));
+            Some(line.map(|line| (line, is_wide)))
         })
     });
-    lines.map(|line: io::Result<Vec<u8>>| {
-        let line = line.context("cannot read this line, or any after it")?;
+    lines.map(|line: io::Result<(Vec<u8>, bool)>| {
+        let (line, is_wide) = line.context("cannot read this line, or any after it")?;
         ensure!(line.len() <= LINE_SIZE_MAX, "the line is longer than any transaction");
         ensure!(!line.contains(&0), NOT_TEXT);
+        // The decoder has put that in the place of what it could not read.
+        ensure!(!is_wide || !String::from_utf8_lossy(&line).contains(char::REPLACEMENT_CHARACTER), NOT_UTF_16);
         Ok(line)
     })
 }
 
-/// The text, and the byte that ends its lines.
-fn open(input: impl Read + Send + 'static) -> io::Result<(impl BufRead + Send, u8)> {
+/// The text, the byte that ends its lines, and whether it was UTF-16.
+fn open(input: impl Read + Send + 'static) -> io::Result<(impl BufRead + Send, u8, bool)> {
     let mut input = BufReader::new(input);
+    let is_wide = matches!(input.fill_buf()?, [0xfe | 0xff] | [0xfe, 0xff, ..] | [0xff, 0xfe, ..]);
     // The decoder waits for three bytes, and the first line of a conversation may have two.
-    let text: Box<dyn Read + Send> = match input.fill_buf()? {
+    let text: Box<dyn Read + Send> = match input.buffer() {
         [] => Box::new(io::empty()),
         [0xef | 0xfe | 0xff, ..] => {
             Box::new(DecodeReaderBytesBuilder::new().strip_bom(true).utf8_passthru(true).build(input))
@@ -62,7 +66,7 @@ fn open(input: impl Read + Send + 'static) -> io::Result<(impl BufRead + Send, u
     }
     // A terminal would have to be told the end twice.
     let rest = text.take(if is_all { 0 } else { u64::MAX });
-    Ok((Cursor::new(first).chain(rest), if has_cr && !has_lf { b'\r' } else { b'\n' }))
+    Ok((Cursor::new(first).chain(rest), if has_cr && !has_lf { b'\r' } else { b'\n' }, is_wide))
 }
 
 /// Of a line that is too long, only a little more than the limit is kept.
@@ -99,6 +103,14 @@ mod tests {
         assert_eq!(read(b"a\r\r\n\r\nb"), ["a", "", "b"]);
         assert_eq!(read(b"a\r\rb\r"), ["a", "", "b"]);
         assert_eq!(read(b"a\rb"), ["-"]);
+    }
+
+    /// W1780.
+    #[test]
+    fn damaged_wide_text_is_not_taken_for_other_letters() {
+        assert_eq!(read(b"\xff\xfea\0\n\0b\0c"), ["a", "-"]);
+        assert_eq!(read(b"\xfe\xff\xd8\x01\0a\0\n\0b"), ["-", "b"]);
+        assert_eq!(read("\u{FEFF}\u{FFFD}".as_bytes()), ["\u{FFFD}"]);
     }
 
     #[test]

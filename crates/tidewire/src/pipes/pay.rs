@@ -1,6 +1,6 @@
 //! `tidewire pay`: signs a payment, has a sponsor endorse it, and submits it.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -44,6 +44,8 @@ pub struct Flags {
 
 pub fn run(flags: Flags) -> Result<ExitCode> {
     let (wallet, terms) = (flags.wallet()?, read_one(open_input(flags.file.as_deref())?)?);
+    // That is what `echo` makes of a variable that is not set.
+    ensure!(![&b"\n"[..], b"\r\n"].contains(&&terms[..]), "the input is empty but for a line end");
     let ((nodes, runtime), parents) = (flags.nodes.open()?, flags.parent);
     if flags.print {
         return Ok(match runtime.block_on(wallet.endorse(Payment { parents: &parents, terms: &terms })) {
@@ -77,7 +79,8 @@ impl Flags {
         let network = tidewire_grants::Network::new(&self.network.to_string(), self.owner).context("--owner")?;
         let token = self.sponsor_token_file.as_deref().map(crate::connect::read_token).transpose()?;
         let sponsor = |address: &String| token.iter().fold(Sponsor::new(address), |it, token| it?.with_token(token));
-        let sponsors = self.sponsor.iter().map(sponsor).collect::<Result<Vec<_>, _>>()?;
+        let sponsors = self.sponsor.iter().map(sponsor).collect::<Result<Vec<_>, _>>();
+        let sponsors = sponsors.inspect_err(crate::connect::end_at_a_wrong_address)?;
         Ok(Wallet::new(network, crate::keys::read_secret(&self.payer_key)?, sponsors)
             .with_patience(self.nodes.patience))
     }
