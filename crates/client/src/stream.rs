@@ -12,9 +12,11 @@ use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::client::require_ok;
 use crate::holders::Run;
@@ -27,6 +29,8 @@ const UNSENT_MAX: usize = 1 << 16;
 const WRITE_BYTES: usize = 64 << 10;
 /// The longest honest line names 64 parents.
 const LINE_BYTES_MAX: usize = 1 << 20;
+/// A node answers no opening ping that has come through nginx.
+const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One connection that carries submissions in the order of the calls. Clones share it.
 ///
@@ -63,7 +67,8 @@ struct Unanswered {
 impl Client {
     /// Opens a stream, and makes sure that it runs both ways at once.
     ///
-    /// A node of 0.2.1 refuses with 404. Through a proxy that waits for the whole of a request, this never returns.
+    /// A node of 0.2.1 refuses with 404, and behind nginx this fails within 5 s. Through a proxy that waits for the whole
+    /// of a request, it never returns.
     pub async fn open_stream(&self, options: SubmitOptions) -> Result<SubmissionStream, Error> {
         let ((calls, unsent), ledger) =
             (mpsc::channel(UNSENT_MAX), SharedLedger(Arc::new(Some(BTreeMap::new()).into())));
@@ -77,7 +82,8 @@ impl Client {
         let (run, mut lines) = (Run::named_in(response.headers()), response.into_body());
         let (outcome, _awaited) = oneshot::channel();
         calls.try_send(Call { transactions: Vec::new(), outcome }).map_err(|_| ended())?;
-        if next_piece(&mut lines).await?.is_none_or(|piece| piece != "\n") {
+        let pong = timeout(PING_TIMEOUT, next_piece(&mut lines)).await.unwrap_or(Ok(None))?;
+        if pong.is_none_or(|piece| piece != "\n") {
             return Err(Error::Malformed("a stream's ping has no answer".into()));
         }
         let mut reader = JoinSet::new();

@@ -140,3 +140,15 @@ async fn a_payroll_returns_before_its_first_payments_are_old() {
     let results = tokio::time::timeout(Duration::from_secs(30), payroll).await.unwrap();
     assert!(results[0].is_ok() && matches!(results[899], Err(EndorseError::Unavailable(_))));
 }
+
+/// H1783.
+#[tokio::test]
+async fn a_stream_whose_ping_gets_no_answer_fails_to_open() {
+    let address = serve(|_, _, mut stream: Connection| async move {
+        stream.write_all(b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n").await.ok()?;
+        std::future::pending().await
+    });
+    let client = Client::new(&address.await).unwrap();
+    let opening = tokio::time::timeout(Duration::from_secs(30), client.open_stream(SubmitOptions::default()));
+    opening.await.unwrap().unwrap_err();
+}
