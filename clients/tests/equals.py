@@ -1,6 +1,9 @@
 """Each call is a payment, though its payload equals another's, and a parent that is stamped ahead gives both one stamp."""
 
-from harness import Node, make, now
+import json
+from urllib.request import Request, urlopen
+
+from harness import Node, framed, make, now
 from once import submit, words_of
 
 FAR_APART = {
@@ -41,6 +44,28 @@ for (let number = 0; number < 200; number++) {
 console.log(...(await Promise.all(all.map((it) => it.result))));
 """,
 }
+# New payments, by turns with transactions that another client has made. It prints the bytes of each.
+BY_TURNS = {
+    "python": """
+import sys, tidewire
+with tidewire.Submitter([sys.argv[1]], until="accepted") as submitter:
+    all, another = [], tidewire.Submitter([sys.argv[1]])
+    for number in range(200):
+        all.append(submitter.submit(b"new", [it.id for it in all[-1:]]))
+        all.append(submitter.submit_transaction(another.wrap(b"another's", [all[-1].id])))
+    print(*(it.result() and it.transaction.raw.hex() for it in all))
+""",
+    "typescript": """
+import { Submitter } from "tidewire";
+const [submitter, another, all] = [new Submitter([process.argv[2]], { until: "accepted" }), new Submitter([process.argv[2]]), []];
+for (let number = 0; number < 200; number++) {
+  all.push(await submitter.submit(Buffer.from("new"), all.slice(-1).map((it) => it.id)));
+  all.push(await submitter.submitTransaction(await another.wrap(Buffer.from("another's"), [all.at(-1).id])));
+}
+await Promise.all(all.map((it) => it.result));
+console.log(...all.map((it) => Buffer.from(it.transaction.raw).toString("hex")));
+""",
+}
 
 
 def with_a_parent_ahead() -> tuple[Node, str]:
@@ -67,5 +92,14 @@ def also_among_saved_transactions(client: str) -> bool:
     return len({*others, *ids}) == 800
 
 
-FOR_PACKAGES = [also_among_saved_transactions]
+def the_maker_of_a_saved_one_is_not_told_that_it_is_taken(client: str) -> bool:
+    """It would pay twice."""
+    node = Node("node").start()
+    [sent] = words_of(client, BY_TURNS, node.api)
+    headers = {"Content-Type": "application/octet-stream", "Tidewire-Submitter": "1"}
+    with urlopen(Request(f"http://{node.api}/v1/batches", framed(map(bytes.fromhex, sent)), headers)) as answer:
+        return [it.get("taken", False) for it in json.load(answer)["results"]] == 200 * [True, False]
+
+
+FOR_PACKAGES = [also_among_saved_transactions, the_maker_of_a_saved_one_is_not_told_that_it_is_taken]
 CHECKS = [equal_payloads_far_apart_are_two, another_clients_equal_payloads_are_others, *FOR_PACKAGES]

@@ -97,7 +97,8 @@ export class Uplink {
     const [now, last] = [performance.now(), this.#last];
     if (node !== last.node || tag !== last.tag || now - last.at > GAP_MAX_MS || this.#stream?.hasEnded) this.hangUp();
     this.#last = { node, tag, run: this.#last.run + 1, at: now };
-    const isDue = now >= (this.#dueAt.get(node) ?? 0);
+    // A tag that names a batch's members is of no use on a stream.
+    const isDue = now >= (this.#dueAt.get(node) ?? 0) && !tag.includes("/");
     if (MAY_STREAM && isDue && this.#last.run >= BATCHES_MIN) this.#stream ??= new Stream(node, untilRelayed, tag);
     return this.#stream;
   }

@@ -34,8 +34,6 @@ export class Pending {
   finish: (error?: Error) => void = () => {};
   /** Whether a wallet has just had it endorsed, and would sign again. */
   isFresh = false;
-  /** Whether this submitter has made it. Another client with the same bytes then has a payment of its own. */
-  isOwn = false;
   /** Whether a node may have got it, and not only turned it away at a limit, or for the stamp of a fresh one. */
   wasJudged = false;
   isUnderWay = false;

@@ -20,8 +20,6 @@ import { Stamps } from "./stamps.js";
 import { type Bytes, envelope, Transaction } from "./transaction.js";
 
 const DEAD_ENDS_MAX = 100_000;
-/** Twice as many as can be on their way, since half may be forgotten. */
-const WRAPPED_MAX = 40_000;
 /** While one node takes payments, another has only so long to show that it is there. */
 const GLANCE_TIMEOUT_MS = 700;
 /** A node that has taken payments so lately, and was left only for a limit or a parent, is better than one that has not caught up. */
@@ -59,7 +57,6 @@ export class Submitter {
   readonly #uplink = new Uplink();
   /** What will never spread, and what its children end with. */
   readonly #deadEnds = new Recent<string, DeadEnd | false>(DEAD_ENDS_MAX);
-  readonly #wrapped = new Recent<string, boolean>(WRAPPED_MAX);
   readonly #pending = new Map<string, Pending>();
   readonly #room = new Room();
   #isSending = false;
@@ -105,9 +102,7 @@ export class Submitter {
 
   /** For a wallet that must survive its own crash: save the transaction's `raw`, and then submit it. */
   async wrap(payload: Uint8Array, parents: readonly string[] = []): Promise<Transaction> {
-    const transaction = await this.#stamp(envelope(payload, parents, 0));
-    this.#wrapped.set(transaction.id, true);
-    return transaction;
+    return this.#stamp(envelope(payload, parents, 0));
   }
 
   /** The draft is a copy, made before anything is awaited, since the caller may fill its buffer again. */
@@ -139,7 +134,6 @@ export class Submitter {
     if (this.#deadEnds.get(transaction.id)) this.#deadEnds.set(transaction.id, false);
     const pending = new Pending(transaction, this.#newDeadline(), isNew);
     pending.isFresh = isFresh;
-    pending.isOwn = isNew || Boolean(this.#wrapped.get(transaction.id));
     this.#pending.set(transaction.id, pending);
     if (!this.#isSending) void this.#run();
     return pending.submission;
@@ -196,8 +190,7 @@ export class Submitter {
 
   /** Also sends what may run ahead of its answers, up to the first refusal. Returns whether to stay with this node. */
   async #send(node: Node, first: Pending[]): Promise<boolean> {
-    const tagFor = (batch: Pending[]) => (batch.some((it) => it.isNew) ? (this.#tag ?? "") : "");
-    const [tag, untilRelayed] = [tagFor(first), this.#untilRelayed];
+    const [tag, untilRelayed] = [this.#tagFor(first), this.#untilRelayed];
     const flights: (() => Promise<boolean>)[] = [];
     let [next, isSound] = [first, true];
     do {
@@ -213,24 +206,19 @@ export class Submitter {
         isSound = false;
       }
       next = isSound && flights.length > 0 && this.#uplink.hasRoom(flights.length) ? this.#nextBatch() : [];
-      if (tagFor(next) !== tag) next = [];
+      if (this.#tagFor(next) !== tag) next = [];
     } while (flights.length > 0);
     return isSound;
   }
 
-  /** New payments need the tag, and what another may have made must go without. The later kind waits, with what descends from it. */
+  /** New payments need the tag, and what another client may be sending as new must go without. */
+  #tagFor(batch: Pending[]): string {
+    if (!this.#tag || !batch.some((it) => it.isNew)) return "";
+    return batch.every((it) => it.isNew) ? this.#tag : `${this.#tag}/${batch.map((it) => Number(it.isNew)).join("")}`;
+  }
+
   #nextBatch(): Pending[] {
-    const [due, leftOut] = [this.#uplink.firstBatch(this.#worthSending()), new Set<string>()];
-    let [hasNew, hasForeign] = [false, false];
-    return due.filter(({ isNew, isOwn, parents, transaction }) => {
-      if ((isNew && hasForeign) || (!isOwn && hasNew) || parents.some((id) => leftOut.has(id))) {
-        leftOut.add(transaction.id);
-        return false;
-      }
-      hasNew ||= isNew;
-      hasForeign ||= !isOwn;
-      return true;
-    });
+    return this.#uplink.firstBatch(this.#worthSending());
   }
 
   /** Ends the others. They would use up a customer's allowance, while those behind them grew too old in turn. */

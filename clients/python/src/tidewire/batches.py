@@ -30,7 +30,7 @@ WINDOW_MAX = 4
 # A slower answer may mean that the line is full, and then each batch would only wait behind the others.
 PROMPT_WITHIN = 1.0
 
-# A node, whether it is to wait for receipts, and the submitter's tag.
+# A node, whether it is to wait for receipts, and the submitter's tag. One that names a batch's members is of no use on a stream.
 Terms = tuple[Node, bool, str | None]
 
 
@@ -103,7 +103,7 @@ class Uplink:
                 stream.close()
         is_due = now - self._tried_at.get(terms, -1e9) >= RETRY_AFTER
         is_due &= now - self._stalled_at.get(terms[0], -1e9) >= RETRY_AFTER_A_STALL
-        if not self._stream and self._run >= BATCHES_MIN and is_due:
+        if not self._stream and self._run >= BATCHES_MIN and is_due and "/" not in (terms[2] or ""):
             self._tried_at[terms] = now
             # No thread can be started while the program ends.
             with contextlib.suppress(RuntimeError):

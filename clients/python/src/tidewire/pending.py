@@ -43,8 +43,6 @@ class Pending:
     is_new: bool
     # Whether a wallet has just had it endorsed, and would sign again.
     is_fresh: bool = False
-    # Whether this submitter has made it. Another client with the same bytes then has a payment of its own.
-    is_own: bool = False
     # Whether a node may have got it, and not only turned it away at a limit, or for the stamp of a fresh one.
     was_judged: bool = False
     is_under_way: bool = False

@@ -1,29 +1,26 @@
 """A payment's future, which a signal's handler can wait for.
 
-A handler runs on the thread that it interrupts, and that may hold a `Future`'s lock. So a submission keeps its result outside
-that, and its own methods take no lock. Only `concurrent.futures.wait` and `as_completed` go by the `Future`. If one of those
-is at work on it, another thread than the sender tells it the result.
+A handler runs on the thread that it interrupts, and that may hold a `Future`'s lock. So a submission has none.
 """
 
 from __future__ import annotations
 
 import concurrent.futures
-import contextlib
 import logging
 import os
-import threading
-from collections import deque
+import queue
 from collections.abc import Callable
 from concurrent.futures import Future
+from typing import Any
 
 from .errors import Unconfirmed, Voided
-from .locks import Condition
 from .sentinel import sentinel
 from .transaction import Transaction
+from .waiters import Waiters
 
 log = logging.getLogger("tidewire")
 
-NOTIFIER, NOTIFIER_LIFE = "tidewire-notifier", 0.5
+Reaction = Callable[["Submission"], object]
 
 
 class Submission(Future[str]):
@@ -36,17 +33,20 @@ class Submission(Future[str]):
     result. The earlier ID is still good as a parent.
     """
 
+    # All that the standard library reads of a `Future`, with `_exception`.
+    _condition: Any = property(Waiters)
+    _waiters: Any = property(Waiters)
+    _state: Any = property(lambda self: "FINISHED" if Waiters(self).seems_done() else "RUNNING")
+    _result: Any = property(lambda self: self.id)
+
     def __init__(self, transaction: Transaction, dispatch: Callable[[Callable[[], object]], None]) -> None:
-        super().__init__()
-        self._condition = Condition()
         self.transaction = transaction
         self.id = transaction.id
         self._dispatch = dispatch
-        self._error: Exception | None = None
+        self._exception: BaseException | None = None
         self._is_done = False
         # Each is called once it is done, by whichever thread takes it out.
-        self._reactions: dict[Callable[[], object], bool] = {}
-        self.set_running_or_notify_cancel()
+        self._reactions: dict[Reaction, bool] = {}
 
     def cancel(self) -> bool:
         return False
@@ -66,10 +66,11 @@ class Submission(Future[str]):
         return self.id
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
-        self._wait(timeout)
-        if self._error:
+        if not self._is_done:
+            self._wait(timeout)
+        if self._exception:
             sentinel.note_heeded(self.id)
-        return self._error
+        return self._exception
 
     def add_done_callback(self, fn: Callable[[Future[str]], object]) -> None:
         def call() -> None:
@@ -78,79 +79,36 @@ class Submission(Future[str]):
             except Exception:
                 log.exception("a submission's callback has failed")
 
-        self._react(lambda: self._dispatch(call))
+        self._react(lambda _: self._dispatch(call))
 
     def _wait(self, timeout: float | None) -> None:
-        if not self._is_done:
-            (gate := threading.Lock()).acquire()
-            self._react(gate.release)
-            if not gate.acquire(timeout=-1 if timeout is None else max(timeout, 0)):
-                self._forget(gate.release)
-                raise concurrent.futures.TimeoutError
+        ended: queue.SimpleQueue[Submission] = queue.SimpleQueue()
+        self._react(ended.put)
+        try:
+            ended.get(timeout=None if timeout is None else max(timeout, 0))
+        except queue.Empty:
+            self._forget(ended.put)
+            raise concurrent.futures.TimeoutError from None
 
-    def _react(self, reaction: Callable[[], object]) -> None:
+    def _react(self, reaction: Reaction) -> None:
         self._reactions[reaction] = True
         if self._is_done and self._forget(reaction):
-            reaction()
+            reaction(self)
 
-    def _forget(self, reaction: Callable[[], object]) -> bool:
+    def _forget(self, reaction: Reaction) -> bool:
         """Returns whether this call has taken it out."""
         return self._reactions.pop(reaction, False)
 
-    def _end(self, error: Exception | None) -> bool:
-        """It never waits. Returns whether the `Future` has been told too."""
-        if isinstance(error, Unconfirmed | Voided):
+    def _end(self, error: Exception | None) -> None:
+        """It never waits."""
+        if error and isinstance(error, Unconfirmed | Voided):
             error.transaction = self.transaction
-        self._error, self._is_done = error, True
-        is_told = False
-        if self._condition.acquire(blocking=False):
-            # A waiter has locks too.
-            if is_told := not self._waiters:
-                self._tell_the_future()
-            self._condition.release()
-        for reaction in self._reactions.copy():
+        self._exception, self._is_done = error, True
+        for reaction in self._reactions.copy() if self._reactions else ():
             if self._forget(reaction):
-                reaction()
-        return is_told
-
-    def _tell_the_future(self) -> None:
-        if self._error:
-            self.set_exception(self._error)
-        else:
-            self.set_result(self.id)
+                reaction(self)
 
     def _leave_to_the_parent_process(self) -> None:
-        """After a fork, its lock and its callbacks are the other process's."""
-        Future.__init__(self)
+        """After a fork, its callbacks are the other process's."""
         self._reactions = {}
         self._end(Unconfirmed(f"{self.id} is being sent by process {os.getppid()}, which has its result"))
-
-
-class Notifier:
-    """Tells futures their results where that may have to wait. Only a sender calls it. Its thread lasts while there is work."""
-
-    def __init__(self) -> None:
-        self._changed, self._is_running = threading.Condition(), False
-        self._due: deque[Submission] = deque()
-
-    def tell(self, submission: Submission) -> None:
-        with self._changed:
-            # No thread can be started while the program ends.
-            with contextlib.suppress(RuntimeError):
-                if not self._is_running:
-                    threading.Thread(target=self._run, name=NOTIFIER, daemon=True).start()
-                    self._is_running = True
-            if self._is_running:
-                self._due.append(submission)
-                self._changed.notify()
-                return
-        submission._tell_the_future()
-
-    def _run(self) -> None:
-        while True:
-            with self._changed:
-                if not self._changed.wait_for(lambda: self._due, NOTIFIER_LIFE):
-                    self._is_running = False
-                    return
-                submission = self._due.popleft()
-            submission._tell_the_future()
