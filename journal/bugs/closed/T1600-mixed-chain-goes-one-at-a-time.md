@@ -1,6 +1,6 @@
 # T1600: a chain of saved and new payments went one link at a time
 
-- **State:** fixed, but for [T1601](../open/T1601-chain-with-anothers-links.md). No release has had it.
+- **State:** fixed. No release has had it. The fix of [T1601](T1601-chain-with-anothers-links.md) has replaced this one.
 - **Found by:** a test of the fix of [W1402](W1402-saved-payment-hides-equal-ones.md).
 - **How it showed:** A program gave every second link to `submit`, and the others to `wrap` and `submit_transaction`. At a sound node 50 ms away, with a clock error of 20 s, 746 of 1,000 ended `Outdated`. 0.3.0 paid all in 1 s.
 - **Cause:** That fix kept all saved transactions out of a batch that has the tag, and their descendants with them.

@@ -15,3 +15,4 @@
   Under load, the first did in five of six runs in which a peer died for good 0.4 s after the node's start, and in none of three in which all came back. The second did at 4 of 236 moves, all to a node that had just restarted.
 - **A third fix was thought through,** and not built: to move a new follower's first checkpoint on by the correction, if peers had said that the clock was as far behind. A machine that is frozen for three hours between that follower's start and its own first link
   gives the node the very same inputs, and there the warning is due. The case's followers start before the first link, so it would not have passed. [W267](../closed/W267-no-warning-after-a-long-partition.md) adds another form.
+- **No client can mend it.** A node says only `overdue`, for a follower that is a `ttl` behind and for a debt that has expired unpaid alike. By its own clock, a follower could rule out the first but not the second.

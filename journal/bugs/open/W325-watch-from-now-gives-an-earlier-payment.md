@@ -10,7 +10,7 @@
   - *On the way:* the driver read its clock once for a whole turn of submissions, so one could be dated before it had come. The margin had hidden that. It now reads the clock for each.
   - *Rejected:* a second request with `from=MS`, since behind a load balancer another clock would answer it. And only a tighter margin, which takes more requests and leaves three times the doubt.
   - *It made three bugs,* which testing of the fix found: N126, N127 and N130.
-- **What is left:** The client gets the same answer at the same moment whether the request or the answer was slow. In the first history the payment came after the follower was made, and to leave it out would be N91 again. The packages leave out only within their first page, and the browser's wallet, which cannot read a stream's headers, keeps its margin of a second.
+- **What is left:** The client gets the same answer at the same moment whether the request or the answer was slow. In the first history the payment came after the follower was made, and to leave it out would be N91 again. The packages leave out only within their first page of 1,000, since behind a balancer the second may be another node's. And the browser's wallet, which cannot read a stream's headers, keeps its margin of a second.
 - **Tried:** to tell those two histories apart by the clocks, with a real node behind a line that delays. In ms from the follower's start, in two runs:
 
   | The payment is accepted at | Request, answer | The node's clock | The answer comes at | Its `time_ms` | `admitted_at_ms` |

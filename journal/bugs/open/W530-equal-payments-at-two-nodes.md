@@ -20,5 +20,6 @@
 
   The wrong guess was that half the pace lets a lead fade. It does by one clock, but each link by a slightly slower one adds most of a second. So one wrong stamp would use up a chain's allowed clock error for good, and the usual form, the same millisecond, would stay. It was removed.
 - **Not built:** A nonce by default. In the payload it changes what a ledger reads, and as a further parent it puts a transaction that is no payment into every feed. Nor may a client that has had to try again give way: its rival may be doing the same at another node, and two payments would be three.
+  Nor a random stamp that stays within the parent's second, so that no lead can grow. By reckoning it parts 99 pairs in 100 under the first such parent, but a chain reaches that second's end within a few links, and the same millisecond stays.
 - **Narrowed since:** [W1402](../closed/W1402-saved-payment-hides-equal-ones.md) and [W1403](../closed/W1403-equal-lines-far-apart.md) were two more ways at one node.
 - **Test:** The cases `two_clients_make_equal_payloads_one_payment` and `repeated_request_is_no_second_payment`. `equal_payments_at_two_nodes_become_one` is expected to fail.
