@@ -145,6 +145,11 @@ impl Shared {
         }
     }
 
+    pub fn note_end_of_securing(&self) {
+        self.tail().has_securing_ended = true;
+        self.writer_bell.notify_one();
+    }
+
     /// The transaction at a place on the disk, or `None` if it is damaged.
     pub fn read(&self, segment: &Segment, id: &TransactionId, place: Place) -> Result<Option<Transaction>, ReadError> {
         let found = self.ask(segment, |segment| segment.read(id, place))?;
@@ -277,7 +282,7 @@ impl Shared {
     /// Whether a position is synced. If not, it sees to it that it will be.
     pub fn hasten_sync_of(&self, position: Position) -> bool {
         let tail = self.tail();
-        let (is_synced, is_asked_for) = (tail.is_synced(position), tail.waiters() > 0);
+        let (is_synced, is_asked_for) = (tail.is_synced(position), tail.will_sync(position));
         drop(tail);
         if !is_synced && !is_asked_for {
             self.when_synced(Box::new(drop));

@@ -3,8 +3,7 @@
 //! A segment is synced before the next one's file is made, so only the newest file can ever have a torn end. An OK takes a
 //! sync of the segment and then one of the watermark, or only the first within [prepared](crate::prepared) space.
 //!
-//! What nobody waits for is *secured* by the first alone, so that a loss of power takes no more than a kill does. That is done
-//! at each tick, and at once for what a client has been served.
+//! What nobody waits for is only [secured](crate::securing).
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,6 +14,7 @@ use crate::error::POISONED;
 use crate::folder::Folder;
 use crate::manifest::{self, Watermark};
 use crate::prepared::{Demand, Filler, SECTOR, STRETCH};
+use crate::securing::{End, Securing};
 use crate::segment::Segment;
 use crate::shared::Shared;
 use crate::unreadable;
@@ -27,10 +27,6 @@ const SYNC_INTERVAL_MIN: Duration = Duration::from_millis(1);
 const LITTLE_BYTES: u64 = 6 << 10;
 /// Beyond this the writer syncs unasked, so that a submission never waits for a whole segment of relayed transactions.
 const UNSYNCED_BYTES_MAX: u32 = 16 << 20;
-/// Securing takes at most this fraction of the writer's time, so that on a slow disk few OKs have to wait behind it.
-const SECURING_FRACTION: u32 = 5;
-/// And is done no more often than this, however often clients read.
-const SECURING_INTERVAL_MIN: Duration = Duration::from_millis(10);
 /// The system caches a large write in large pieces, and would then go through a whole one for each small sync.
 const FILLER_WRITE_BYTES: u32 = 64 << 10;
 
@@ -42,9 +38,7 @@ pub(crate) struct Writer {
     written: u32,
     synced: u32,
     secured: u32,
-    /// When it may next secure what has been served, and when it is to secure the rest.
-    rested_at: Instant,
-    secures_at: Instant,
+    securing: Securing,
     /// Where its prepared space ends, or zero.
     prepared: u32,
     /// Whether the rest of it is left unwritten, since all of it has expired while the disk was full.
@@ -58,7 +52,6 @@ impl Writer {
     pub fn new(shared: Arc<Shared>, folder: Arc<Folder>, segment: Arc<Segment>) -> Self {
         let (demand, batch, buffer) = (Demand::new(), Vec::new(), Vec::new());
         let (written, synced, secured, prepared, is_abandoned) = Default::default();
-        let (rested_at, secures_at) = (Instant::now(), Instant::now());
         Self {
             shared,
             folder,
@@ -66,8 +59,7 @@ impl Writer {
             written,
             synced,
             secured,
-            rested_at,
-            secures_at,
+            securing: Securing::new(),
             prepared,
             is_abandoned,
             demand,
@@ -123,10 +115,12 @@ impl Writer {
                 rested_at = began + SYNC_INTERVAL_MIN;
             }
 
-            let outcome = self.catch_up().and_then(|()| match (closing || is_flush, waiters.is_empty()) {
-                (true, _) => self.finish(),
-                (false, false) => self.sync_for_clients(began),
-                (false, true) => self.sync_if_due().and_then(|()| if is_securing { self.secure() } else { Ok(()) }),
+            let outcome = self.end_securing().and_then(|()| self.catch_up()).and_then(|()| {
+                match (closing || is_flush, waiters.is_empty()) {
+                    (true, _) => self.finish(),
+                    (false, false) => self.sync_for_clients(began),
+                    (false, true) => self.sync_if_due().and_then(|()| self.secure(is_securing)),
+                }
             });
             self.shared.report_trouble(outcome.clone().err());
             waiters.into_iter().for_each(|waiter| waiter(outcome.clone()));
@@ -140,16 +134,15 @@ impl Writer {
     fn wait_for_work(&mut self) -> bool {
         let (mut tail, began) = (self.shared.tail(), Instant::now());
         loop {
-            let secures_at = if tail.has_served() { self.rested_at } else { self.secures_at };
+            let secures_at = self.securing.due_at(tail.has_served());
             let wait = secures_at.min(began + TICK).saturating_duration_since(Instant::now());
-            let has_work = tail.waiters() > 0 || tail.has_batch() && tail.trouble().is_none();
+            let has_work =
+                tail.waiters() > 0 || tail.has_securing_ended || tail.has_batch() && tail.trouble().is_none();
             if has_work || wait.is_zero() || self.shared.is_closing() {
                 let is_due = Instant::now() >= secures_at;
                 if is_due {
                     tail.begin_securing();
-                    self.secures_at = Instant::now() + TICK;
-                    self.rested_at =
-                        Instant::now() + if tail.trouble().is_some() { TICK } else { SECURING_INTERVAL_MIN };
+                    self.securing.note_due(tail.trouble().is_some());
                 }
                 return is_due;
             }
@@ -157,14 +150,29 @@ impl Writer {
         }
     }
 
-    /// Syncs the records, but not the watermark, which an OK would need as well.
-    fn secure(&mut self) -> Result<(), DiskError> {
-        if self.secured.max(self.synced) < self.written {
-            let began = Instant::now();
-            self.segment.file().sync().map_err(DiskError::failed)?;
-            self.rested_at = self.rested_at.max(began + SECURING_FRACTION * began.elapsed());
-            (self.secured, self.secures_at) = (self.written, self.secures_at.max(self.rested_at));
+    fn secure(&mut self, is_due: bool) -> Result<(), DiskError> {
+        if is_due && self.secured.max(self.synced) < self.written {
+            let end = (self.written, self.shared.tail().written());
+            let secured = self.securing.begin(&self.shared, self.segment.file(), end)?;
+            secured.map_or(Ok(()), |end| self.note_secured(end))?;
         }
+        Ok(())
+    }
+
+    fn end_securing(&mut self) -> Result<(), DiskError> {
+        let has_ended = self.shared.tail().has_securing_ended;
+        let secured = if has_ended { self.securing.join(&self.shared)? } else { None };
+        secured.map_or(Ok(()), |end| self.note_secured(end))
+    }
+
+    fn note_secured(&mut self, (offset, last): End) -> Result<(), DiskError> {
+        self.folder.check_identity()?;
+        // It only helps a start to tell damage from a torn end.
+        let _ =
+            self.folder.write_watermark(Watermark { segment: self.segment.number(), offset, prepared: self.prepared });
+        self.secured = offset;
+        self.check_name();
+        self.shared.tail().mark_secured(last);
         Ok(())
     }
 
@@ -242,7 +250,7 @@ impl Writer {
         let wants_more = self.prepared == 0 && self.demand.is_high() && has_room();
         self.sync(if wants_more { self.write_filler().unwrap_or(0) } else { self.prepared })?;
         self.demand.note_answer();
-        self.secures_at = self.secures_at.max(began + TICK);
+        self.securing.note_sync(began);
         Ok(())
     }
 
@@ -255,6 +263,7 @@ impl Writer {
     fn sync(&mut self, prepared: u32) -> Result<(), DiskError> {
         if self.synced < self.written {
             self.segment.file().sync().map_err(DiskError::failed)?;
+            self.securing.join(&self.shared)?;
             self.folder.check_identity()?;
             let watermark = Watermark { segment: self.segment.number(), offset: self.written, prepared };
             match self.prepared {

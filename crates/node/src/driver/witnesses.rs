@@ -172,11 +172,11 @@ impl Driver {
         let may_sync = !witnesses.questions.is_empty() && witnesses.synced_at.is_none_or(|at| at.elapsed() >= INTERVAL);
         if may_sync || is_tick && !witnesses.questions.is_empty() {
             let reader = pool.store.flush().reader();
-            let answered = witnesses.questions.extract_if(.., |_, (_, last)| reader.has_synced(*last));
+            let answered = witnesses.questions.extract_if(.., |_, (_, last)| reader.has_secured(*last));
             steps.extend(answered.map(|(link, (number, _))| (link, Custody::Synced(number))));
             if let Some(last) = witnesses.questions.values().map(|&(_, last)| last).max().filter(|_| may_sync) {
                 witnesses.synced_at = Some(Instant::now());
-                reader.hasten_sync_of(last);
+                reader.hasten_securing_of(last);
             }
         }
         steps.into_iter().for_each(|(link, step)| self.relay.send_custody(link, step));

@@ -93,6 +93,10 @@ pub struct Faults {
     pub frozen: bool,
     /// The reads of the thread with this name wait.
     pub held_reader: Option<&'static str>,
+    /// And so do the syncs of files by this one.
+    pub held_syncer: Option<&'static str>,
+    /// What any such sync takes.
+    pub sync_time: std::time::Duration,
 }
 
 #[derive(Default)]
@@ -105,6 +109,7 @@ struct State {
     /// Of the files that cannot be read at all.
     failed_reads: usize,
     has_held_a_read: bool,
+    has_held_a_sync: bool,
     /// The files that the system's cache holds.
     in_cache: BTreeSet<usize>,
 }
@@ -175,6 +180,10 @@ impl SimulatedDisk {
 
     pub fn has_held_a_read(&self) -> bool {
         self.state().has_held_a_read
+    }
+
+    pub fn has_held_a_sync(&self) -> bool {
+        self.state().has_held_a_sync
     }
 
     /// The names of the segments, oldest first.
@@ -401,6 +410,13 @@ impl File for SimulatedFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        let is_held = |state: &mut State| {
+            let is_held = state.faults.held_syncer.is_some_and(|name| std::thread::current().name() == Some(name));
+            state.has_held_a_sync |= is_held;
+            is_held
+        };
+        let time = self.disk.0.1.wait_while(self.disk.state(), is_held).unwrap().faults.sync_time;
+        std::thread::sleep(time);
         self.disk.change(|image, faults| {
             let inode = Arc::make_mut(&mut image.inodes[self.inode]);
             let outcome =
