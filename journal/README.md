@@ -86,6 +86,8 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [mending-a-full-pool](decisions/mending-a-full-pool.md) | Getting back what damage has taken, ahead of a backlog |
 | [pledge](decisions/pledge.md) | A second witness of each OK, so that a vanished, rolled-back or damaged pool is never taken for whole |
 | [losses-without-ids](decisions/losses-without-ids.md) | A loss without IDs stays in doubt until a slice's digest or an earlier peer proves that it is back |
+| [false-letters](decisions/false-letters.md) | A letter needs a payment that may have had this node's OK, and a peer that may lack it |
+| [cost-of-the-pledge](decisions/cost-of-the-pledge.md) | One sync serves all peers, beside the writer on a slow disk, and the pledge is written once for each OK |
 | [letting-go](decisions/letting-go.md) | A payment leaves the pledge only once a peer has synced it, or its letter is synced |
 | [dead-letters](decisions/dead-letters.md) | What becomes of a payment that expires with no sign that a peer has it |
 | [large-pool](decisions/large-pool.md) | A pool of 170 million, and a warning before it fills |

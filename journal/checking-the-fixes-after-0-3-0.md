@@ -26,7 +26,7 @@ The fixes of these finds have had no tester of their own.
 
 - Of the 76 reported scripts, 74 pass. The common start is T960. `names_of_one_range_hide_those_of_another` cannot be set up as reported, since it relied on W1301, and [its copy](changed-tests.md) passes.
 - **The 650 cases outside CI have not been run as a whole.** An attempt beside the other checks overloaded the machine and was given up. Each fix ran those near it.
-- Under that overload, seven of CI's cases failed or could not be set up, and all passed again beside a lighter load. Two had met `the disk is falling behind`, which may be [T1479](bugs/open/T1479-peers-syncs-make-a-slow-disk-busy.md).
+- Under that overload, seven of CI's cases failed or could not be set up, and all passed again beside a lighter load. Two had met `the disk is falling behind`, which may be [T1479](bugs/closed/T1479-peers-syncs-make-a-slow-disk-busy.md).
 - `audit/run`, the random worlds and any run on many machines were left out.
 
 ## Leads without a case

@@ -53,4 +53,4 @@ While its pool is in doubt, a node compares all of it with each peer once.
 - A replica is taken to have what came while it was linked and not full. If it was far behind, and every other holder has gone, it vouches for what it never had (W1506). So does one whose whole folder has gone back (W473).
 - A folder of an earlier release has no list, nor has one whose list is damaged. Any peer that the node dials counts then. A listener that dials nobody has no replica for a loss that its first start finds.
 - Two nodes that both have such a loss in the same stamps cannot vouch for each other. Without a third they refuse until expiry or `forget missing` (T1507).
-- What peers have sent is synced without the watermark, until something needs that. So after a crash, damage to those last records passes for a torn end, and leaves no doubt. No peer has been told that they are synced.
+- The watermark is not synced for what peers have sent, until a client needs that. So after a loss of power, damage to those last records passes for a torn end, and leaves no doubt.

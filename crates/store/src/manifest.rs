@@ -20,7 +20,7 @@ use crate::expired::Cleared;
 use crate::folder::{self, SegmentName, WATERMARK};
 use crate::limits::{SEGMENT_SIZE_MAX, SEGMENTS_UNWRITTEN_MAX};
 use crate::prepared::{self, SECTOR};
-use crate::record::Checksum;
+use crate::record::{Checksum, Position};
 use crate::roll::{self, ROLL};
 use crate::runs::Runs;
 use crate::unreadable::Unreadable;
@@ -185,6 +185,11 @@ impl Manifest {
 
     pub fn has_watermark(&self) -> bool {
         self.watermark.is_some()
+    }
+
+    /// Nothing from this position on has had an OK, if the watermark is there to tell.
+    pub fn confirmed_before(&self) -> Option<Position> {
+        self.watermark.map(|it| Position::new(it.segment, it.offset.max(it.prepared)))
     }
 
     /// That of a finished segment.

@@ -37,6 +37,8 @@ pub(crate) struct Runs {
     pool_tag: u32,
     /// The damage that was found before the present run gave out any cursor.
     pub damage_at_start: u64,
+    /// No earlier run has given an OK for anything from this position on.
+    pub confirmed_before: u64,
     /// How many of its later tags have their file.
     recorded: AtomicU32,
 }
@@ -45,7 +47,7 @@ impl Runs {
     pub fn list(disk: &dyn Disk, pool_tag: u32) -> io::Result<Self> {
         let mut runs: Vec<_> = disk.list()?.iter().filter_map(|name| Run::from_name(name)).collect();
         runs.sort_unstable();
-        Ok(Self { runs, pool_tag, damage_at_start: 0, recorded: 0.into() })
+        Ok(Self { runs, pool_tag, damage_at_start: 0, confirmed_before: u64::MAX, recorded: 0.into() })
     }
 
     /// The segment that the last run began with.

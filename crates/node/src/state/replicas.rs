@@ -42,6 +42,7 @@ pub(crate) struct Replicas {
     has_had_no_peer: bool,
     /// As of the last review.
     has_peers: bool,
+    lifetime: Lifetime,
     earlier_pool: SetAside,
     candidates: BTreeMap<LinkId, Candidate>,
     /// As of the last review.
@@ -58,6 +59,8 @@ struct List {
     found_at: Option<u64>,
     /// Where the log ended when the node last had a peer.
     reach: u64,
+    /// What is stamped earlier had expired when a peer last came that was no current replica.
+    missed_before_ms: u64,
     /// By each of their [names](names_of).
     replicas: BTreeMap<u64, Replica>,
 }
@@ -111,6 +114,7 @@ impl Replicas {
             writer: Writer::start(data_dir)?,
             has_had_no_peer,
             has_peers: false,
+            lifetime: *lifetime,
             candidates: BTreeMap::new(),
             doubt: Slice(0)..Slice(0),
         };
@@ -121,6 +125,11 @@ impl Replicas {
     /// From the first to the last slice that may lack something without an ID.
     pub fn doubt(&self) -> Range<Slice> {
         self.doubt.clone()
+    }
+
+    /// Whether a peer has come that may never have had this stamp, and too late to get it.
+    pub fn has_newcomer_without(&self, created_ms: u64) -> bool {
+        created_ms < self.list.missed_before_ms
     }
 
     /// Takes in what the store has found, and returns that. Call it at each tick, before the protocol hears of the damage.
@@ -165,7 +174,11 @@ impl Replicas {
             let is_current = names_of(peer).any(|name| list.replicas.get(&name).is_some_and(|it| it.until == CURRENT));
             // A full peer does not take what comes.
             if !is_current || peer.is_full {
-                let mut candidate = self.candidates.remove(&peer.link).unwrap_or_default();
+                let mut candidate = self.candidates.remove(&peer.link).unwrap_or_else(|| {
+                    list.missed_before_ms = list.missed_before_ms.max(self.lifetime.oldest_alive_ms(now_ms));
+                    self.is_unsaved |= !is_current;
+                    Candidate::default()
+                });
                 let wanted = Slice(0)..*candidate.end.get_or_insert(Slice::containing(now_ms).next());
                 let holds_any = |gap: Range<Slice>| store.first_slice_from(gap.start).is_some_and(|it| it < gap.end);
                 if candidate.agreed.gaps(&wanted).any(holds_any) {

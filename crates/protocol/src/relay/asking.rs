@@ -30,10 +30,12 @@ impl<P: Pool> Relay<P> {
 
     pub(super) fn receive_inquiry(&mut self, link: LinkId, inquiry: Inquiry) -> Result<(), Violation> {
         if let (Inquiry::Reply { wave, remarks, .. }, Some(peer)) = (&inquiry, self.links.get(link)) {
-            if self.repeats.replied(self.context.now, (link, *wave), remarks, self.flood.first_hop_mut()) {
+            let (now, hop) = (self.context.now, self.flood.first_hop_mut());
+            if let Some(held) = self.repeats.replied(now, (link, *wave), remarks, hop) {
+                self.holdings.pool.note_receipts(link, held.iter(), true);
                 return Ok(());
             }
-            if self.denial.is_prompt_for_a_read(self.context.now, (link, peer), *wave) {
+            if self.denial.is_prompt_for_a_read(now, (link, peer), *wave) {
                 self.repair.checks.was_prompt(link);
             }
         }

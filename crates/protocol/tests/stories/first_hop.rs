@@ -1,6 +1,6 @@
 //! Getting submissions off the node that accepted them.
 
-use tidewire_protocol::wire::Features;
+use tidewire_protocol::wire::{Features, Inquiry, Terms, Topic};
 use tidewire_protocol::{Config, Event, Message, Room, Traffic, Verdict};
 use tidewire_transaction::Transaction;
 
@@ -290,6 +290,32 @@ fn a_child_is_relayed_only_once_a_peer_has_admitted_it() {
             (network.status(BOB).unbroadcast, network.relay(BOB).take_receipted().count()),
             (0, usize::from(is_relayed))
         );
+    }
+}
+
+/// W1477.
+#[test]
+fn only_a_peer_whose_receipts_may_be_for_orphans_is_asked_whether_it_has_synced_and_about_all_at_once() {
+    for (features, count) in [(Features::ALL, 0), (Features::ALL.without(Features::CUSTODY), 20)] {
+        let (mut network, kept) = (Network::line_with(2, |_, config| config.features = features), Kept::default());
+        network.run_for(seconds(5));
+        let sent = kept.clone();
+        network
+            .intercept(BOB, move |to, message| (sent.borrow_mut().push_back((to, message.clone())), Some(message)).1);
+        for _ in 0..20 {
+            let payment = network.transaction();
+            network.accept(BOB, &payment);
+        }
+        network.run_for(seconds(3));
+        let asked = |(_, message): (usize, Message)| match message {
+            Message::Inquiry(inquiry) => match *inquiry {
+                Inquiry::Ask { terms: Terms::SYNCED, topic: Topic::Ids(ids), .. } => Some(ids.len()),
+                _ => None,
+            },
+            _ => None,
+        };
+        let asked = Vec::from_iter(kept.take().into_iter().filter_map(asked));
+        assert!(asked.len() <= 2 && asked.iter().sum::<usize>() == count, "{asked:?}");
     }
 }
 

@@ -22,6 +22,7 @@ mod quarantine;
 mod real;
 mod room;
 mod scattered;
+mod securing;
 mod seek;
 mod simulated;
 mod stuffed;

@@ -12,7 +12,7 @@ use tidewire_transaction::{Entry, Lifetime, Slice};
 use tracing::{error, warn};
 
 use super::book::{Book, Loss, NO_SLICE, NO_SLICES, NO_SUM, ROWS_MAX, Row, Span, hull};
-use super::file::{self, Found, Head};
+use super::file::{self, Awaited, Found, Head};
 use super::{Held, Place};
 use crate::POOL_FOLDER;
 use crate::state::downtime::Uptime;
@@ -39,6 +39,7 @@ pub(super) fn audit(
         unsynced_in: None,
         identities: identities(data_dir),
         complete_before: start.log_end,
+        awaited: Awaited::default(),
         last: None,
         expired_before: Slice(0),
         filed_before: Slice(0),
@@ -61,7 +62,7 @@ pub(super) fn audit(
             let last_ms =
                 (!data_dir.join(file::NAME).exists()).then(|| start.last_admitted_ms().saturating_sub(UNRECORDED_MS));
             if let Some(time_ms) = cut_off_since_ms(&record.saved.evidence, clock.0).into_iter().chain(last_ms).min() {
-                start.pledge_all_from(&mut book, store, start.position_at(time_ms));
+                start.pledge_all_in(&mut book, store, start.position_at(time_ms)..store.confirmed_before());
             }
             return Ok((head, book));
         }
@@ -92,10 +93,12 @@ pub(super) fn audit(
     if is_replaced {
         start.doubt_the_rest(&mut book, may_lag.then_some(old.complete_before), is_another);
     }
-    if may_lag {
-        book.add_span(start.all_from(old.complete_before));
-    } else if !is_another && old.may_have_gone_back(place, is_same_file) {
-        start.pledge_all_from(&mut book, store, old.complete_before);
+    if may_lag || !is_another && old.may_have_gone_back(place, is_same_file) {
+        let from = if is_replaced { old.complete_before } else { start.pledge_awaited(&mut book, &old) };
+        match may_lag {
+            true => book.add_span(start.all_from(from)),
+            false => start.pledge_all_in(&mut book, store, from..u64::MAX),
+        }
     }
     book.tidy(Slice(0));
     let last = old.last.filter(|_| !is_replaced && lacking.is_none());
@@ -108,12 +111,23 @@ pub(super) fn audit(
 }
 
 impl Head {
+    /// Before this position it has, or awaits, all that has been taken.
+    pub fn knows_before(&self) -> u64 {
+        self.complete_before.max(self.awaited.before)
+    }
+
+    /// Whether a start would take this for a peer's, unless it is in the book.
+    pub fn passes_over(&self, entry: &Entry) -> bool {
+        let is_awaited = || self.awaited.rows.binary_search_by_key(&entry.position, |row| row.entry.position).is_ok();
+        entry.position < self.knows_before() && !is_awaited()
+    }
+
     /// Whether it may lack the last OKs of its run, as after a loss of power.
     pub fn may_lag(&self, boot: Option<u32>, is_same_file: bool) -> bool {
         self.unsynced_in.is_some_and(|it| Some(it) != boot || !is_same_file)
     }
 
-    /// Whether a log that goes on beyond it may have had OKs there. It is written ahead of the log, so a kill leaves next to none.
+    /// Whether a log that goes on beyond it may have had OKs there. It is written ahead of the log, so a kill leaves none.
     ///
     /// On one volume, a loss of power in a run without OKs leaves some, and so did any crash of release 0.3.0.
     pub fn may_have_gone_back(&self, place: &Place, is_same_file: bool) -> bool {
@@ -187,21 +201,33 @@ impl Start {
         times.start
     }
 
-    /// Lists all from this position on, or takes its range if they are too many or cannot be listed.
-    fn pledge_all_from(&self, book: &mut Book, store: &Store, position: u64) {
+    /// Lists those that have reached the pool of what awaited its sync. Returns from where on the pledge knows nothing.
+    ///
+    /// After damage, one that the pool lacks may have had its OK, so then only their range will do.
+    fn pledge_awaited(&self, book: &mut Book, head: &Head) -> u64 {
+        if self.pool.stats().damage_found > 0 || self.pool.has_quarantined(self.any_stamp.clone()) {
+            return head.complete_before;
+        }
+        let found = |row: &Row| Some(Row { entry: look_up(&self.pool, &row.entry)?, ..*row });
+        book.rows.extend(head.awaited.rows.iter().filter_map(found));
+        head.knows_before()
+    }
+
+    /// Lists all with these positions, or takes their range if they are too many or cannot be listed.
+    fn pledge_all_in(&self, book: &mut Book, store: &Store, Range { start, end }: Range<u64>) {
         let (mut rows, began) = (Vec::<Row>::new(), Instant::now());
         loop {
-            let reached = store.visit_log(rows.last().map_or(position, |last| last.entry.position + 1), |&entry| {
-                rows.push(Row { entry, loss: None, is_delivered: false });
-                rows.len() < ROWS_MAX / 2
+            let reached = store.visit_log(rows.last().map_or(start, |last| last.entry.position + 1), |&entry| {
+                rows.extend((entry.position < end).then_some(Row { entry, loss: None, is_delivered: false }));
+                entry.position < end && rows.len() < ROWS_MAX / 2
             });
-            match reached {
+            match if reached == Reached::Stop && rows.len() < ROWS_MAX / 2 { Reached::End } else { reached } {
                 // Otherwise some of them may be in a file that cannot be read.
                 Reached::End if rows.is_empty() || !self.pool.has_quarantined(self.any_stamp.clone()) => {
                     return book.rows.append(&mut rows);
                 }
                 Reached::Unread if began.elapsed() < LISTING_TIME => std::thread::sleep(Duration::from_millis(1)),
-                _ => return book.add_span(self.all_from(position)),
+                _ => return book.add_span(Span { positions: start..end.min(self.log_end), ..self.all_from(start) }),
             }
         }
     }

@@ -1,4 +1,4 @@
-//! The pledge on the disk: a head of one sector, which is written whole or not at all, and then the [`Book`].
+//! The pledge on the disk: a head of one sector, which is written whole or not at all, then the [`Book`], and then what is [`Awaited`].
 //!
 //! An OK appends its rows and rewrites the head. The head has the book's checksum, and an outline that stands in for a book that is
 //! torn, or that a full disk has refused. `docs/store.md` has the format.
@@ -21,6 +21,8 @@ const VERSION: u8 = 1;
 const ROW_SIZE: usize = TransactionId::SIZE + 13;
 /// Rows that have expired stay in the file until they take half of it, and so much more.
 const EXPIRED_BYTES_MAX: u64 = 64 << 10;
+/// A file with no more rows fits in a page, and is written at one go.
+const FEW_ROWS: usize = 64;
 /// So many pieces of what is [`Held`] fit in the head.
 const PIECES_MAX: usize = 7;
 const LOSSES: [Option<Loss>; 3] = [None, Some(Loss::Vanished), Some(Loss::Damaged)];
@@ -34,6 +36,7 @@ pub(super) struct Head {
     pub identities: [u32; 2],
     /// All that lies before this position, and has had an OK, has been entered.
     pub complete_before: u64,
+    pub awaited: Awaited,
     /// Something late in the log that is synced. Nothing later has had an OK.
     pub last: Option<Entry>,
     /// What the book has before this slice has left it, though the file may still list that.
@@ -49,6 +52,18 @@ pub(super) struct Head {
     pub has_imported: bool,
 }
 
+/// What has been taken beyond [`Head::complete_before`], and awaits the pool's sync. It tells a start which of the log's last
+/// transactions may have had an OK, and which are only peers'.
+///
+/// Its rows lie where they will once they are in the book. So they are written once, and a kill between two writes spoils nothing.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Awaited {
+    /// In the order of the log.
+    pub rows: Vec<Row>,
+    /// They are all that lie before this position.
+    pub before: u64,
+}
+
 pub(super) enum Found {
     Nothing,
     Damaged,
@@ -60,6 +75,8 @@ pub(super) struct PledgeFile {
     file: Option<Arc<dyn File>>,
     /// The size and the checksum of the book that it has, unless that is out of date.
     written: Option<(u64, crc32fast::Hasher)>,
+    /// What it has behind that book.
+    awaited: Vec<u8>,
     buffer: Vec<u8>,
 }
 
@@ -83,7 +100,7 @@ pub(super) fn read(disk: &dyn Disk, has_had_one: bool) -> Found {
 
 impl PledgeFile {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, file: None, written: None, buffer: Vec::new() }
+        Self { disk, file: None, written: None, awaited: Vec::new(), buffer: Vec::new() }
     }
 
     /// Makes it if need be.
@@ -115,50 +132,69 @@ impl PledgeFile {
     /// Brings it up to date, without a sync. The last so many rows are new.
     pub fn write(&mut self, head: &Head, (book, outline): (&Book, &Book), new_rows: usize) -> io::Result<()> {
         let file = self.open()?;
-        self.written.take_if(|(size, _)| *size > (2 * book.rows.len() * ROW_SIZE) as u64 + EXPIRED_BYTES_MAX);
-        let whole = self.write_book(&*file, book, new_rows);
+        if self.write_all(&*file, head, (book, outline), new_rows).is_ok() {
+            return Ok(());
+        }
         // A full disk still has room for the rows that fit in the file as it is.
         let abridged = || {
-            let mut ranges = Vec::new();
-            put_book(&mut ranges, &book.abridged(0));
-            let room = usize::try_from(file.size().ok()?).ok()?.checked_sub(HEAD_SIZE + ranges.len())?;
-            self.write_book(&*file, &book.abridged(room / ROW_SIZE), 0)
+            let mut bytes = Vec::new();
+            put_book(&mut bytes, &book.abridged(0));
+            let room = usize::try_from(file.size().ok()?).ok()?.checked_sub(HEAD_SIZE + bytes.len())?;
+            bytes.clear();
+            put_book(&mut bytes, &book.abridged(room / ROW_SIZE));
+            file.write(HEAD_SIZE as u64, &bytes).ok().map(|()| (bytes.len() as u64, crc32fast::hash(&bytes)))
         };
-        let (size, checksum) = whole.clone().or_else(abridged).unwrap_or((u64::MAX, crc32fast::Hasher::new()));
-
-        self.buffer.clear();
-        self.buffer.put_u32(0);
-        put_head(&mut self.buffer, head);
-        self.buffer.put_u64(size);
-        self.buffer.put_u32(checksum.finalize());
-        put_book(&mut self.buffer, outline);
-        put_additions(&mut self.buffer, head, [if whole.is_some() { book } else { outline }, outline]);
-        assert!(self.buffer.len() <= HEAD_SIZE, "an outline is small");
-        self.buffer.resize(HEAD_SIZE, 0);
-        let own_checksum = crc32fast::hash(&self.buffer[4..]);
-        self.buffer[..4].copy_from_slice(&own_checksum.to_be_bytes());
-        file.write(0, &self.buffer).inspect_err(|_| self.file = None)?;
-        self.written = whole;
-        Ok(())
+        let sector = encode_head(head, abridged().unwrap_or((u64::MAX, 0)), [outline, outline], (0, &[]));
+        file.write(0, &sector).inspect_err(|_| self.file = None)
     }
 
-    /// Returns the size and the checksum of all of it, unless the disk refuses.
-    fn write_book(&mut self, file: &dyn File, book: &Book, new_rows: usize) -> Option<(u64, crc32fast::Hasher)> {
-        self.buffer.clear();
-        match self.written {
-            Some(_) => book.rows[book.rows.len() - new_rows..].iter().for_each(|row| put_row(&mut self.buffer, row)),
-            None => put_book(&mut self.buffer, book),
+    fn write_all(&mut self, file: &dyn File, head: &Head, books: (&Book, &Book), new_rows: usize) -> io::Result<()> {
+        let ((book, outline), bytes) = (books, &mut self.buffer);
+        let size_max = (2 * book.rows.len() * ROW_SIZE) as u64 + EXPIRED_BYTES_MAX;
+        let has_many = book.rows.len() + book.spans.len() + head.awaited.rows.len() > FEW_ROWS;
+        let (offset, mut checksum) = self.written.take().filter(|it| has_many && it.0 <= size_max).unwrap_or_default();
+        bytes.clear();
+        bytes.resize(HEAD_SIZE, 0);
+        match offset {
+            0 => put_book(bytes, book),
+            _ => book.rows[book.rows.len() - new_rows..].iter().for_each(|row| put_row(bytes, row)),
         }
-        let is_whole = self.written.is_none();
-        let (offset, mut checksum) = self.written.take().unwrap_or_default();
-        checksum.update(&self.buffer);
-        let size = offset + self.buffer.len() as u64;
-        let is_written = self.buffer.is_empty() || file.write(HEAD_SIZE as u64 + offset, &self.buffer).is_ok();
-        if is_whole {
+        checksum.update(&bytes[HEAD_SIZE..]);
+        let (book_end, size) = (bytes.len(), offset + (bytes.len() - HEAD_SIZE) as u64);
+        head.awaited.rows.iter().for_each(|row| put_row(bytes, row));
+        let awaited = (head.awaited.before, &bytes[book_end..]);
+        let sector = encode_head(head, (size, checksum.clone().finalize()), [book, outline], awaited);
+        bytes[..HEAD_SIZE].copy_from_slice(&sector);
+        if offset > 0 && !self.awaited.starts_with(&bytes[HEAD_SIZE..]) {
+            file.write(HEAD_SIZE as u64 + offset, &bytes[HEAD_SIZE..])?;
+        }
+        file.write(0, if offset > 0 { &sector } else { bytes })?;
+        bytes[book_end..].clone_into(&mut self.awaited);
+        if bytes.len() as u64 > EXPIRED_BYTES_MAX && offset == 0 {
             self.buffer = Vec::new();
         }
-        is_written.then_some((size, checksum))
+        self.written = Some((size, checksum));
+        Ok(())
     }
+}
+
+/// `books` are the one that the file has, which has this size and checksum, and its outline.
+fn encode_head(head: &Head, (size, checksum): (u64, u32), books: [&Book; 2], awaited: (u64, &[u8])) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(HEAD_SIZE);
+    bytes.put_u32(0);
+    put_head(&mut bytes, head);
+    bytes.put_u64(size);
+    bytes.put_u32(checksum);
+    put_book(&mut bytes, books[1]);
+    put_additions(&mut bytes, head, books);
+    bytes.put_u64(awaited.0);
+    bytes.put_u32(awaited.1.len() as u32);
+    bytes.put_u32(crc32fast::hash(awaited.1));
+    assert!(bytes.len() <= HEAD_SIZE, "an outline is small");
+    bytes.resize(HEAD_SIZE, 0);
+    let own_checksum = crc32fast::hash(&bytes[4..]);
+    bytes[..4].copy_from_slice(&own_checksum.to_be_bytes());
+    bytes
 }
 
 /// They follow all that release 0.3.0 reads, which has zeros there.
@@ -241,6 +277,7 @@ fn decode(bytes: &[u8]) -> Option<Found> {
         expired_before: Slice(fields.get_u64()),
         filed_before: Slice(fields.get_u64()),
         last: if fields.get_u8() == 1 { Some(take_entry(&mut fields)?) } else { None },
+        awaited: Awaited::default(),
         boot: None,
         unfiled: 0,
         has_imported: false,
@@ -258,6 +295,7 @@ fn decode(bytes: &[u8]) -> Option<Found> {
         head.held =
             pieces.map(|_| Some((take_slices(&mut fields)?, fields.try_get_u64().ok()?))).collect::<Option<_>>()?;
         head.has_imported = fields.try_get_u8().ok()? == 1;
+        head.awaited = exact.and_then(|book| take_awaited(fields, &rest[book.len()..])).unwrap_or_default();
     } else {
         // Release 0.3.0 kept there what had had no OK.
         book.delivered = None;
@@ -269,11 +307,20 @@ fn decode(bytes: &[u8]) -> Option<Found> {
 
 fn take_book(mut bytes: &[u8]) -> Option<Book> {
     let ranges = take_ranges(&mut bytes)?;
+    Some(Book { rows: take_rows(bytes)?, ..ranges })
+}
+
+fn take_awaited(mut fields: &[u8], bytes: &[u8]) -> Option<Awaited> {
+    let (before, size, checksum) = (fields.try_get_u64().ok()?, fields.try_get_u32().ok()?, fields.try_get_u32().ok()?);
+    Some(Awaited { before, rows: take_rows(bytes.get(..size as usize).filter(|it| crc32fast::hash(it) == checksum)?)? })
+}
+
+fn take_rows(bytes: &[u8]) -> Option<Vec<Row>> {
     let row = |mut row: &[u8]| {
         let (entry, kind) = (take_entry(&mut row)?, usize::from(row[0]));
         Some(Row { entry, loss: LOSSES[kind % LOSSES.len()], is_delivered: kind >= LOSSES.len() })
     };
-    Some(Book { rows: bytes.chunks_exact(ROW_SIZE).map(row).collect::<Option<_>>()?, ..ranges })
+    bytes.chunks_exact(ROW_SIZE).map(row).collect()
 }
 
 /// A book, but for its rows.

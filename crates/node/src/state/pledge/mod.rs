@@ -8,7 +8,8 @@
 //!
 //! Its rows follow the pool's sync, so a crash never leaves it naming what the pool lacks. It has a sync of its own before each OK
 //! only if the pool is on another volume. On one volume it is synced within a second. All that lies beyond it in the log
-//! counts as pledged, since it may have been set back by a loss of power, or with its folder.
+//! counts as pledged, since it may have been set back by a loss of power, or with its folder. So that this makes no letters of peers'
+//! payments after a kill, it says ahead of each write to the log which of those are [awaited](file::Awaited).
 //!
 //! The relay's thread only leaves [`News`]. Whichever thread has synced the pool writes the pledge, and [`upkeep`] does the rest.
 
@@ -51,7 +52,7 @@ pub(crate) use book::hull;
 use book::{NO_SLICE, NO_SLICES, ROWS_MAX, Row};
 use expiring::Filing;
 pub(super) use file::NAME;
-use file::{Found, Head, PledgeFile};
+use file::{Awaited, Found, Head, PledgeFile};
 use held::Held;
 use search::Sources;
 pub(crate) use signs::Signs;
@@ -108,6 +109,8 @@ struct Shared {
     writer: Mutex<Writer>,
     /// All that lies before this position has been taken, if it is to be.
     log_end: AtomicU64,
+    /// Nothing from this position on has come from a peer.
+    relayed_end: AtomicU64,
     is_failing: AtomicBool,
     doubt: Mutex<Arc<Doubt>>,
     dead_letters: Arc<Tally>,
@@ -202,6 +205,7 @@ impl Pledge {
             upkeep_bell: Condvar::new(),
             log_end: head.complete_before.into(),
             writer: Writer::new(data_dir, PledgeFile::new(disk), (head, book), is_apart).into(),
+            relayed_end: 0.into(),
             is_failing: false.into(),
             doubt: Arc::new(Doubt { slices: NO_SLICES, ids: BTreeSet::new() }).into(),
             dead_letters: folder.tally(),
@@ -233,6 +237,8 @@ impl Pledge {
             let mut news = self.shared.news.lock();
             news.cover(entry.id.slice());
             news.taken.push(row);
+        } else {
+            self.shared.relayed_end.store(entry.position + 1, Release);
         }
         self.newest = Some(entry);
         self.shared.log_end.store(entry.position + 1, Release);
@@ -428,14 +434,15 @@ impl Shared {
         drop(news);
         let last = writer.head.last;
         repeats.iter().for_each(|row| writer.note_synced(row.entry));
-        rows.extend(writer.unlisted(repeats));
+        let repeats = writer.unlisted(repeats);
         // No start after a loss of power would take those for pledged.
-        let is_any_old = rows.iter().any(|row| !row.is_delivered && row.entry.position < writer.head.complete_before);
+        let is_any_old = repeats.iter().any(|row| !row.is_delivered && writer.head.passes_over(&row.entry));
+        rows.extend(repeats);
         if rows.is_empty() && writer.is_armed && writer.head.last == last {
             return Ok(());
         }
         writer.head.complete_before = writer.head.complete_before.max(end);
-        self.catch_up(&mut writer.head);
+        self.catch_up(&mut writer.head, false);
         let count = rows.len();
         if writer.enter(rows.into_iter()) {
             self.apply_signs(&mut writer);
@@ -445,25 +452,31 @@ impl Shared {
         writer.write_for_ok(count, is_any_old)
     }
 
-    /// Says that the pledge is complete up to the log's end, but for what waits for a sync. Returns whether that is news.
-    fn catch_up(&self, head: &mut Head) -> bool {
-        let news = self.news.lock();
-        let repeats = news.repeats.iter().filter(|row| row.entry.position >= head.complete_before);
-        let end = news
-            .taken
-            .first()
-            .into_iter()
-            .chain(repeats)
-            .map(|row| row.entry.position)
-            .fold(self.log_end.load(SeqCst), u64::min);
-        head.complete_before < end && (head.complete_before = end, true).1
+    /// Says that the pledge is complete up to the log's end, but for what waits for a sync. If it `lists`, that is awaited.
+    fn catch_up(&self, head: &mut Head, lists: bool) {
+        let (news, from) = (self.news.lock(), head.complete_before);
+        let log_end = self.log_end.load(SeqCst);
+        let repeats = news.repeats.iter().filter(|row| row.entry.position >= from);
+        let first = news.taken.first().into_iter().chain(repeats.clone()).map(|row| row.entry.position);
+        head.complete_before = first.fold(log_end, u64::min).max(from);
+        let (from, Awaited { rows, before }) = (head.knows_before(), &mut head.awaited);
+        rows.retain(|row| row.entry.position >= head.complete_before);
+        if lists {
+            // What an earlier head has passed over stays out, since a loss of power may bring that head back.
+            let taken = &news.taken[news.taken.partition_point(|row| row.entry.position < from)..];
+            rows.extend(taken.iter().take(ROWS_MAX).chain(repeats.filter(|row| row.entry.position >= from)));
+            drop(news);
+            rows.sort_by_key(|row| row.entry.position);
+            *before = rows.get(ROWS_MAX / 2).map_or(log_end, |row| row.entry.position.min(log_end));
+            rows.retain(|row| row.entry.position < *before);
+        }
     }
 
-    /// Otherwise what has come from peers would count as pledged after a crash.
+    /// Otherwise what has come from peers would count as pledged after a kill.
     fn keep_ahead_of_the_log(&self) {
-        if let Some(mut writer) = self.writer.try_lock_for(LOCK_WAIT).filter(|it| it.file.is_open())
-            && self.catch_up(&mut writer.head)
-        {
+        let is_behind = |it: &Writer| it.file.is_open() && it.head.knows_before() < self.relayed_end.load(SeqCst);
+        if let Some(mut writer) = self.writer.try_lock_for(LOCK_WAIT).filter(|it| is_behind(it)) {
+            self.catch_up(&mut writer.head, true);
             // The upkeep tries again.
             let _ = writer.write(0);
         }

@@ -37,3 +37,9 @@ impl Signs {
         !self.receipts.is_empty()
     }
 }
+
+impl<'a> FromIterator<&'a Entry> for Signs {
+    fn from_iter<I: IntoIterator<Item = &'a Entry>>(receipts: I) -> Self {
+        Self { receipts: receipts.into_iter().map(|it| it.position).take(RECEIPTS_MAX).collect(), ..Self::default() }
+    }
+}

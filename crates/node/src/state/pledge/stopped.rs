@@ -7,7 +7,7 @@ use tidewire_protocol::Stray;
 use tidewire_store::{Cursor, Export, Flaw, ReadOnly, Unread};
 use tidewire_transaction::{Entry, Slice, TransactionId};
 
-use super::book::{Book, Loss, NO_SLICE};
+use super::book::{Book, Loss, NO_SLICE, Row};
 use super::file::{self, Found, Head, NAME};
 use super::{Held, Place, audit};
 use crate::state::{Record, network_file, set_aside};
@@ -74,16 +74,16 @@ impl Pledged {
         let may_have_gone_back = Place::of(data_dir).map_or(true, |it| head.may_have_gone_back(&it, is_same_file));
         let spans = book.spans.iter().map(|span| (span.positions.clone(), span.slices.clone()));
         let doubts = [&book.vanished, &book.damaged].map(|slices| (0..u64::MAX, slices.clone()));
-        let unwritten = (may_lag || may_have_gone_back).then_some((head.complete_before..u64::MAX, Slice(0)..NO_SLICE));
+        let unwritten = (may_lag || may_have_gone_back).then_some((head.knows_before()..u64::MAX, Slice(0)..NO_SLICE));
         // The mark stands for what has vanished, and removing that gives it up.
         let rows = book.rows.iter().filter(|row| row.loss != Some(Loss::Vanished));
         let rows = rows.map(|row| (row.entry, if row.loss.is_some() { Need::Missed } else { Need::Pledged }));
         let is_copy = may_lag && is_same_file && head.identities[1] != identities[1];
         Self {
-            listed: undelivered(book),
+            listed: undelivered(&[&book.rows[..], &head.awaited.rows].concat()),
             ranges: spans.chain(doubts).chain(unwritten).collect(),
             held: head.held.clone(),
-            complete_before: head.complete_before,
+            complete_before: head.knows_before(),
             unmet: needs(head.last.map(|last| (last, Need::Last)).into_iter().chain(rows)),
             unmet_end: None,
             flaw: is_copy.then_some(Flaw::Unkept).or((!book.damaged.is_empty()).then_some(Flaw::Missed)),
@@ -99,7 +99,7 @@ impl Pledged {
         let is_marked = data_dir.join(set_aside::MARK).exists();
         let vanished = book.rows.iter().filter(|row| row.loss == Some(Loss::Vanished) && !is_marked);
         Self {
-            listed: undelivered(book),
+            listed: undelivered(&book.rows),
             ranges: vec![sought, (0..u64::MAX, book.damaged.clone())],
             complete_before: u64::MAX,
             unmet: needs(vanished.map(|row| (row.entry, Need::Pledged))),
@@ -150,8 +150,8 @@ impl Pledged {
     }
 }
 
-fn undelivered(book: &Book) -> BTreeSet<TransactionId> {
-    book.rows.iter().filter(|row| !row.is_delivered).map(|row| row.entry.id).collect()
+fn undelivered(rows: &[Row]) -> BTreeSet<TransactionId> {
+    rows.iter().filter(|row| !row.is_delivered).map(|row| row.entry.id).collect()
 }
 
 fn needs(entries: impl Iterator<Item = (Entry, Need)>) -> BTreeMap<TransactionId, (u64, Need)> {

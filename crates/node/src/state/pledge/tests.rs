@@ -99,6 +99,12 @@ impl Run {
         files.iter().flat_map(|file| file.read().unwrap().unwrap().0).collect()
     }
 
+    /// The pledge's file, as a kill or a snapshot would find it.
+    fn snapshot(&self) -> Vec<u8> {
+        let _unwritten = self.pledge.shared.writer.lock();
+        fs::read(self.folder.path().join(NAME)).unwrap()
+    }
+
     fn has_alarm(&self) -> bool {
         crate::vanished_pool(self.folder.path()).is_some()
     }
@@ -255,6 +261,38 @@ fn a_repeat_is_pledged_and_is_a_dead_letter_unless_a_peer_is_known_to_have_synce
         fs::rename(aside.path().join(POOL_FOLDER), folder.join(POOL_FOLDER)).unwrap();
     });
     assert_eq!(run.expire(NO_SLICES, false), all[2..3]);
+}
+
+/// W1476. Each may have had its OK since, and so may all that the log has beyond.
+#[test]
+fn a_pledge_from_the_middle_of_a_sync_makes_letters_of_what_awaited_that_and_not_of_peers_payments_in_between() {
+    for (count, later) in [(4, 0), (4, 3), (2000, 0), (2000, 3)] {
+        let (mut run, all) = (Run::new(), payments(0..count + later));
+        let (mixed, rest) = all.split_at(count as usize);
+        for (at, payment) in mixed.iter().enumerate() {
+            run.pledge.note_admitted(run.store.insert(payment, NOW_MS), at % 2 == 0);
+        }
+        run.store.tidy().unwrap();
+        let snapshot = run.snapshot();
+        rest.chunks(3).for_each(|rest| drop(run.accept(rest)));
+        let mut run = run.restart(|folder| fs::write(folder.join(NAME), snapshot).unwrap());
+        let ids = |all: Vec<Transaction>| BTreeSet::from_iter(all.iter().map(|it| *it.id()));
+        assert_eq!(ids(run.expire(NO_SLICES, false)), ids(mixed.iter().step_by(2).chain(rest).cloned().collect()));
+    }
+}
+
+#[test]
+fn a_repeat_that_an_earlier_head_has_taken_for_a_peers_is_never_awaited_and_so_has_a_sync_of_its_own() {
+    let (mut run, all) = (Run::new(), payments(0..4));
+    let entries = Vec::from_iter(all.iter().map(|it| run.store.insert(it, NOW_MS)));
+    let shared = run.pledge.shared.clone();
+    let head = &mut shared.writer.lock().head;
+    (0..2).for_each(|at| run.pledge.note_admitted(entries[at], at == 0));
+    shared.catch_up(head, true);
+    (2..4).for_each(|at| run.pledge.note_admitted(entries[at], false));
+    assert!(run.pledge.take_repeat(entries[1]) && run.pledge.take_repeat(entries[2]));
+    shared.catch_up(head, true);
+    assert_eq!(Vec::from_iter(entries.iter().map(|it| head.passes_over(it))), [false, true, false, true]);
 }
 
 /// W1214.

@@ -98,7 +98,7 @@ impl Upkeep {
         self.filing.folder.flush();
         let mut writer = self.shared.writer.lock();
         self.shared.apply_signs(&mut writer);
-        self.shared.catch_up(&mut writer.head);
+        self.shared.catch_up(&mut writer.head, true);
         writer.head.unsynced_in = None;
         writer.head.unfiled = writer.head.unfiled.min(self.filing.folder.unwritten_count());
         writer.disarm();
@@ -120,7 +120,7 @@ impl Upkeep {
             let _ = self.shared.write_before(last + 1);
         }
         self.unsynced = self.unsynced.or(newest);
-        let synced = self.unsynced.take_if(|entry| self.pool.has_synced(entry.position));
+        let synced = self.unsynced.take_if(|entry| self.pool.has_secured(entry.position));
         if let Some(entry) =
             synced.filter(|entry| !self.pool.has_expired(entry.id.created_ms) && self.pool.soundness().is_some())
         {

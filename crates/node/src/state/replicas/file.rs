@@ -27,18 +27,28 @@ pub(super) fn read(data_dir: &Path) -> Option<List> {
 fn parse(text: &str) -> Option<List> {
     let numbers = |line: &str| line.split(' ').map(|it| u64::from_str_radix(it, 16).ok()).collect::<Option<Vec<_>>>();
     let mut lines = text.lines().map(numbers);
-    let [tag, marked_at, is_replaced, is_damaged, found_at, reach] = lines.next()??.try_into().ok()?;
+    let [tag, marked_at, is_replaced, is_damaged, found_at, reach, missed_before_ms] =
+        lines.next()??.try_into().ok()?;
     let replica = |line: Option<Vec<u64>>| {
         let [name, until, can_vouch] = line?.try_into().ok()?;
         Some((name, Replica { until, can_vouch: can_vouch == 1 }))
     };
     let (replicas, found_at) = (lines.map(replica).collect::<Option<_>>()?, (is_damaged == 1).then_some(found_at));
-    Some(List { pool: (tag, marked_at), is_replaced: is_replaced == 1, found_at, reach, replicas })
+    Some(List { pool: (tag, marked_at), is_replaced: is_replaced == 1, found_at, reach, missed_before_ms, replicas })
 }
 
-pub(super) fn write(data_dir: &Path, List { pool, is_replaced, found_at, reach, replicas }: &List) -> io::Result<()> {
+pub(super) fn write(data_dir: &Path, list: &List) -> io::Result<()> {
+    let List { pool, is_replaced, found_at, reach, missed_before_ms, replicas } = list;
     let line = |numbers: &[u64]| Vec::from_iter(numbers.iter().map(|it| format!("{it:x}"))).join(" ") + "\n";
-    let own = [pool.0, pool.1, (*is_replaced).into(), found_at.is_some().into(), found_at.unwrap_or(0), *reach];
+    let own = [
+        pool.0,
+        pool.1,
+        (*is_replaced).into(),
+        found_at.is_some().into(),
+        found_at.unwrap_or(0),
+        *reach,
+        *missed_before_ms,
+    ];
     let rest = replicas.iter().map(|(&name, it)| line(&[name, it.until, it.can_vouch.into()]));
     small_file::replace(
         &data_dir.join(NAME),

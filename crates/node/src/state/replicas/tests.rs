@@ -127,3 +127,15 @@ fn a_node_that_has_never_had_a_peer_leaves_its_losses_to_its_pledge() {
     let mut run = run.restart(cut_the_log);
     assert!(!run.tick(&[]) && run.store.reader().untaken_loss().is_some() && !run.folder.path().join(NAME).exists());
 }
+
+/// W1482.
+#[test]
+fn a_newcomer_has_missed_what_had_expired_when_it_came_and_a_replica_that_is_back_has_not_also_after_a_restart() {
+    let mut run = Run::fed_by(OLD).restart(|_| {});
+    let later = (run.log_end, run.replicas.lifetime.expires_at_ms(NOW_MS) + 1000);
+    run.replicas.review_peers(&[peer(OLD)], &run.store, later);
+    assert!(!run.replicas.has_newcomer_without(NOW_MS));
+    run.replicas.review_peers(&[peer(OLD), peer(OTHER)], &run.store, later);
+    let replicas = run.restart(|_| {}).replicas;
+    assert!(replicas.has_newcomer_without(NOW_MS) && !replicas.has_newcomer_without(NOW_MS + 2000));
+}
