@@ -13,7 +13,7 @@ A kill in the middle of a sync leaves the same files as a folder that has gone b
 | Option | Verdict |
 |---|---|
 | Write where the log ended, and take a log that ends there for a kill, as the tester proposed | A folder that goes back to the last sync of a run loses that sync's payments |
-| Pledge only up to the pool's watermark, and write the pledge just before that moves | Exact outside prepared space, and it saves a write. But a busy gateway is in prepared space, where the watermark is not synced. A volume that drops its cache without a reboot would lose OKs. It serves for 0.2.1, which has nothing better |
+| Pledge only up to the pool's watermark, and write the pledge just before that moves | Exact outside prepared space, and it saves a write. But a busy gateway is in prepared space, where the watermark is not synced. A volume that drops its cache without a reboot would lose OKs. It is used for 0.2.1, which has nothing better. **A wrong guess** was that this ends W1478: peers' questions move the watermark too |
 | List the own positions in the head | 22 B were free at worst. Some 50 runs fit in the usual head, and a slow disk has more |
 | A file of its own for them | One write, and exact. But every command that reads a folder would have to know it |
 | **Write their rows ahead of the log, where they will lie in the book** | Chosen. After the sync only the head changes, so no more is written than before. 0.3.0 does not read that far |
@@ -39,4 +39,4 @@ A kill in the middle of a sync leaves the same files as a folder that has gone b
 | **File once the node is told the time, or meets a peer that is no replica and came after those stamps had expired** | Chosen. Until then a right clock would have brought them to nobody else |
 
 All filing waits meanwhile, and not only that of delivered payments. Otherwise the pledge would need a second record of how far it has filed, and of which.
-What is left are two pairs of histories with the same records: [W1800](../bugs/open/W1800-upgrade-of-a-killed-gateway.md) and [W1801](../bugs/open/W1801-newcomer-after-a-second-reboot.md). In each, to file nothing is a loss.
+What is left are two pairs of histories with the same records: [W1478](../bugs/open/W1478-upgrade-files-relayed-payments.md) and [W1801](../bugs/open/W1801-newcomer-after-a-second-reboot.md). In each, to file nothing is a loss.

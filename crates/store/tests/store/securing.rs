@@ -52,7 +52,7 @@ fn on_a_slow_disk_a_clients_sync_runs_beside_that_and_counts_only_if_both_succee
     }
 }
 
-/// W1478.
+/// W1800.
 #[test]
 fn a_start_tells_how_far_the_last_run_may_have_confirmed() {
     let disk = SimulatedDisk::default();

@@ -59,8 +59,9 @@ pub(super) fn audit(
             let first = Stray::first_slice_of(&record.saved.strays);
             let mut book = first.map(|first| start.book_of_all_from(first)).unwrap_or_default();
             // Its list has no imports, and lacks the last submissions before a crash.
-            let last_ms =
-                (!data_dir.join(file::NAME).exists()).then(|| start.last_admitted_ms().saturating_sub(UNRECORDED_MS));
+            let recorded_ms = record.saved.evidence.wall_ms.min(record.saved.went_down_ms.unwrap_or(0));
+            let last_ms = (!data_dir.join(file::NAME).exists())
+                .then(|| start.last_admitted_ms().max(recorded_ms).saturating_sub(UNRECORDED_MS));
             if let Some(time_ms) = cut_off_since_ms(&record.saved.evidence, clock.0).into_iter().chain(last_ms).min() {
                 start.pledge_all_in(&mut book, store, start.position_at(time_ms)..store.confirmed_before());
             }
