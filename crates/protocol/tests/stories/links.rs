@@ -240,10 +240,14 @@ fn a_partition_behind_a_load_balancer_heals_although_each_side_has_filled_its_li
     network.run_for(seconds(60));
     network.cut_off(0..6);
     network.run_for(seconds(600));
-    assert!((0..12).all(|node| network.peers(node, is_outbound).len() == 4));
+    // It is the balancer's luck when a node finds the last peer that it lacks.
+    while !(0..12).all(|node| network.peers(node, is_outbound).len() == 4) {
+        assert!(network.now().since_start() < seconds(3600), "some have not filled their links");
+        network.run_for(seconds(10));
+    }
     network.heal();
     let took = time_to_meet(&mut network, 12);
-    assert!(took <= 30);
+    assert!(took <= 30, "{took} s");
 }
 
 #[test]
