@@ -3,8 +3,6 @@
 //! Each outbound peer has a vote, but those that were drawn from one netgroup share theirs. Anyone can open inbound links,
 //! so all of those share one. That counts only if there is no other, except that it can keep a clock from being confirmed.
 
-use std::collections::BTreeMap;
-
 use super::Offset;
 use super::tolerance::Own;
 use crate::types::address::Netgroup;
@@ -35,10 +33,6 @@ impl Estimate {
     pub fn of(mut clocks: Vec<Offset>) -> Option<Self> {
         clocks.sort_unstable();
         Some(Self { earliest: clocks[clocks.len().checked_sub(1)? / 2], latest: clocks[clocks.len() / 2] })
-    }
-
-    fn ends(self) -> [Offset; 2] {
-        [self.earliest, self.latest]
     }
 }
 
@@ -75,9 +69,10 @@ impl Votes {
     }
 
     fn halves_by(&self, clock_of: impl Fn(&Reading) -> Offset) -> Vec<Offset> {
-        let mut voters = BTreeMap::<_, Vec<_>>::new();
-        self.outbound().for_each(|reading| voters.entry(reading.voter).or_default().push(clock_of(reading)));
-        voters.into_values().filter_map(Estimate::of).flat_map(Estimate::ends).collect()
+        let mut clocks = Vec::from_iter(self.outbound().map(|reading| (reading.voter, clock_of(reading))));
+        clocks.sort_unstable();
+        let middle = |it: &[(Voter, Offset)]| [it[(it.len() - 1) / 2].1, it[it.len() / 2].1];
+        clocks.chunk_by(|one, next| one.0 == next.0).flat_map(middle).collect()
     }
 
     /// Twice the number of outbound votes that have said such a thing, or else of links.

@@ -55,7 +55,11 @@ impl Repair {
     }
 
     fn has_work(&self, link: LinkId) -> bool {
-        self.reconcilers.get(&link).is_some_and(|it| !it.is_at_rest()) || self.pulls.claims_of(link) > 0
+        self.reconcilers.get(&link).is_some_and(|it| self.has_work_by(link, it))
+    }
+
+    fn has_work_by(&self, link: LinkId, reconciler: &Reconciler) -> bool {
+        !reconciler.is_at_rest() || self.pulls.claims_of(link) > 0
     }
 
     /// Has a link that has found something take a seat if it needs one, or else forget that.
@@ -76,7 +80,9 @@ impl Repair {
         let is_in_use = |link| self.needs_seat(parties.links, link) && (self.has_work(link) || is_asked(link));
         seats.iter_mut().for_each(|it| it.review(now, is_in_use));
         self.seats = seats;
-        let mut busy = Vec::from_iter(self.reconcilers.keys().copied().filter(|&link| self.has_work(link)));
+        let mut busy = Vec::from_iter(
+            self.reconcilers.iter().filter_map(|(&link, it)| self.has_work_by(link, it).then_some(link)),
+        );
         let mut unseated = Vec::from_iter(busy.iter().copied().filter(|&link| self.lacks_seat(parties.links, link)));
         unseated.sort_by_cached_key(|&link| Reverse(parties.links.get(link).map(|peer| peer.repair.earned(now))));
         unseated.into_iter().for_each(|link| self.seat_or_drop(now, parties.links, link));
