@@ -70,16 +70,21 @@ impl Turns {
 impl Account {
     /// Waits for a turn that takes so much room, or all there is, and is expected to cost about so much.
     pub async fn take_turn(&self, room: usize, estimate: Duration) -> Turn {
-        let (room, (grant, granted)) = (room.min(self.queue.room), oneshot::channel());
-        {
+        let room = room.min(self.queue.room);
+        let granted = {
             let mut state = self.queue.state.lock();
             let least = state.clock.saturating_sub(self.queue.turn_max);
             let ends_at = self.used.fetch_max(least, Relaxed).max(least) + estimate.as_nanos() as u64;
+            if state.waiting.is_empty() && state.taken + room <= self.queue.room {
+                return self.queue.begin(&mut state, room, ends_at);
+            }
+            let (grant, granted) = oneshot::channel();
             state.arrivals += 1;
             let place = (ends_at, state.arrivals);
             state.waiting.retain(|_, (_, grant)| !grant.is_closed());
             state.waiting.insert(place, (room, grant));
-        }
+            granted
+        };
         self.queue.grant();
         granted.await.expect("whoever still waits is granted a turn")
     }
@@ -102,12 +107,16 @@ impl Queue {
             while state.waiting.first_entry().filter(|it| it.get().1.is_closed()).map(|it| it.remove()).is_some() {}
             let first = state.waiting.first_entry().filter(|it| state.taken + it.get().0 <= self.room)?;
             let ((ends_at, _), (room, grant)) = first.remove_entry();
-            (state.taken, state.clock) = (state.taken + room, state.clock.max(ends_at));
-            Some((room, grant))
+            Some((self.begin(state, room, ends_at), grant))
         };
-        while let Some((room, grant)) = next() {
-            let _ = grant.send(Turn { queue: self.clone(), room });
+        while let Some((turn, grant)) = next() {
+            let _ = grant.send(turn);
         }
+    }
+
+    fn begin(self: &Arc<Self>, state: &mut State, room: usize, ends_at: u64) -> Turn {
+        (state.taken, state.clock) = (state.taken + room, state.clock.max(ends_at));
+        Turn { queue: self.clone(), room }
     }
 }
 
