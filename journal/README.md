@@ -64,6 +64,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [sparse-samples](decisions/sparse-samples.md) | What made gaps cheap enough for heals and overloads, change by change |
 | [lost-sites](decisions/lost-sites.md) | A gap for the last peer of a side, and why a gap for each differing hash lost |
 | [all-that-was-shown](decisions/all-that-was-shown.md) | Why announcements and differing hashes stay owed after all, and what that costs |
+| [gaps-at-a-start](decisions/gaps-at-a-start.md) | What a stop saves of what is in flight, and why that no longer has peers refuse |
 | [showing-gaps](decisions/showing-gaps.md) | Digests that leave out gaps and can be compared, saving gaps, and ending them on a running node |
 | [covering-a-stopping-peer](decisions/covering-a-stopping-peer.md) | Why a clean stop under load left lasting debts |
 | [spreading-doubt](decisions/spreading-doubt.md) | Why one unsure node stopped all others, and what `/readyz` says of a backlog |

@@ -11,7 +11,7 @@ use super::needs::Admitted;
 use super::spans::Spans;
 use crate::holdings::Clue;
 use crate::types::range::{FLIGHT_TIME, hull, join};
-use crate::wire::{Announcement, Naming};
+use crate::wire::{Announcement, Claim, Naming};
 use crate::{Instant, SliceRange};
 
 /// The short IDs of one link, in 260 kB. Each announcement counts for so many more.
@@ -21,6 +21,14 @@ const SIZE_OF_EMPTY: usize = 8;
 const LOOK_INTERVAL: Duration = FLIGHT_TIME.saturating_mul(2);
 /// One may have overtaken the answer that covers its stamps. Its copy in the queue has come by then.
 const OVERTAKES_BY: Duration = Duration::from_secs(30);
+
+/// An announcement of which the flood may not bring all.
+pub(crate) struct Unsettled {
+    pub announcement: Announcement,
+    pub came_at: Instant,
+    /// Some of it is seconds away, though the flood is prompt. So it is saved at once, and not only after a look at the pool.
+    pub is_lacking: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Announced {
@@ -34,22 +42,18 @@ pub(super) struct Announced {
 struct Kept {
     announcement: Announcement,
     came_at: Instant,
-    /// It has been looked at in vain, and was not covered then.
+    /// The flood lacked some of it, or it has since been looked at in vain and was not covered then.
     is_missed: bool,
     due_at: Instant,
 }
 
 impl Announced {
     /// Returns the stamps of those that have had to make room, and were not covered.
-    pub fn add(
-        &mut self,
-        now: Instant,
-        naming: Naming,
-        (announcement, came_at): (Announcement, Instant),
-    ) -> Vec<SliceRange> {
+    pub fn add(&mut self, now: Instant, naming: Naming, unsettled: Unsettled) -> Vec<SliceRange> {
+        let Unsettled { announcement, came_at, is_lacking } = unsettled;
         self.uncovered.enter(now, announcement.stamps());
         (self.naming, self.size) = (naming, self.size + SIZE_OF_EMPTY + announcement.short_ids.len());
-        self.all.push_back(Kept { announcement, came_at, is_missed: false, due_at: came_at + LOOK_INTERVAL });
+        self.all.push_back(Kept { announcement, came_at, is_missed: is_lacking, due_at: came_at + LOOK_INTERVAL });
         let mut dropped = Vec::new();
         while self.size > SIZE_MAX
             && let Some(oldest) = self.take_first()
@@ -95,16 +99,17 @@ impl Announced {
     }
 
     /// The gap that they would leave, in the room of so many IDs. More may be queued behind a submission, or behind one that is
-    /// late. Those would reach the `flooded` slices, and lie as far apart. One within the `claimed` range is left out, since
-    /// only the peer's own pool ends that gap.
+    /// late. Those would reach the `flooded` slices, and lie as far apart. One within the claimed range is left out, since
+    /// only the peer's own pool ends that gap. Without a `claim`, nothing tells where a burst of submissions ends.
     pub fn gap(
         &self,
         now: Instant,
         (flooded, latest): (SliceRange, Slice),
-        claimed: Option<SliceRange>,
+        claim: Option<&Claim>,
         ids_max: usize,
     ) -> Option<(GapEnd, Vec<SliceRange>)> {
-        let is_claimed = |stamps: SliceRange| claimed.is_some_and(|it| stamps.within(it) == stamps);
+        let is_claimed =
+            |stamps: SliceRange| claim.and_then(|it| it.stamps).is_some_and(|it| stamps.within(it) == stamps);
         let kept = || self.all.iter().filter(|it| !is_claimed(it.announcement.stamps()));
         let all = || kept().map(|it| &it.announcement);
         let padded = |it: SliceRange| SliceRange {
@@ -114,7 +119,8 @@ impl Announced {
         let late = kept().filter(|it| now - it.came_at >= FLIGHT_TIME);
         let mut stamps = Vec::from_iter(hull(late.flat_map(|it| [padded(it.announcement.stamps()), flooded])));
         stamps.extend(all().any(|it| it.receipt.is_some()).then_some(flooded));
-        if self.size > ids_max {
+        if self.size > ids_max || claim.is_none() && kept().any(|it| it.is_missed && it.announcement.receipt.is_some())
+        {
             return hull(all().map(Announcement::stamps).chain(stamps)).map(|it| (GapEnd::Return, vec![it]));
         }
         stamps.extend(all().flat_map(|it| &it.short_ids).map(|it| SliceRange::of_slice(it.slice)));

@@ -107,16 +107,19 @@ impl SavedGap {
 
     /// In a few bytes, and no weaker for denials. No arrival ends it, so no catch-up waits for it either.
     pub fn abridged(&self) -> Self {
-        let (end, is_awaited) = match &self.end {
-            GapEnd::Arrival { .. } | GapEnd::Match { .. } | GapEnd::Announced { .. } => (GapEnd::Return, false),
-            other => (other.clone(), self.is_awaited),
-        };
+        let (end, is_awaited) =
+            if self.ends_by_the_pool() { (GapEnd::Return, false) } else { (self.end.clone(), self.is_awaited) };
         Self { peer: self.peer.clone(), stamps: Vec::from_iter(self.hull()), end, is_awaited, ..*self }
     }
 
     /// Its stamps, and those between.
     pub fn hull(&self) -> Option<SliceRange> {
         hull(self.stamps.iter().copied())
+    }
+
+    /// Whether it can end by what other peers bring.
+    pub(crate) fn ends_by_the_pool(&self) -> bool {
+        matches!(self.end, GapEnd::Arrival { .. } | GapEnd::Match { .. } | GapEnd::Announced { .. })
     }
 
     pub(crate) fn is_wait(&self) -> bool {

@@ -10,9 +10,9 @@ use super::ahead::Weight;
 use super::record::OVERDUE;
 use super::witness::Witness;
 use super::{Readiness, TIMEOUT};
-use crate::absence::Departure;
+use crate::absence::{Account, Departure};
 use crate::holdings::Holdings;
-use crate::types::range::{FLOOD_TIME, without};
+use crate::types::range::{FLOOD_TIME, join};
 use crate::{Address, Gap, GapEnd, Identity, Instant, LinkId, Pool, SavedGap, SliceRange};
 
 /// How far a peer that leaves now is believed.
@@ -21,6 +21,8 @@ struct Credit {
     is_awaited: bool,
     /// How much of what it has shown counts, if any does.
     least: Option<Weight>,
+    /// None of that is overdue, but the run is ending. A hash is then left out, since the next run could seldom match it.
+    is_in_flight: bool,
 }
 
 /// The gap of a peer whose stamps lay beyond the latest, by the node's clock of that time.
@@ -32,14 +34,15 @@ pub(super) fn of_anything(peer: &Identity) -> SavedGap {
 impl Readiness {
     /// What a peer would leave if it went now, with so many of its samples at most.
     pub(super) fn gaps_of(&self, now: Instant, (link, it): (LinkId, &Witness), ids_max: usize) -> Vec<SavedGap> {
-        let Credit { is_awaited, least } = self.credit_of(now, link, it);
+        let Some(account) = self.tracker.account(link) else { return Vec::new() };
+        let Credit { is_awaited, least, is_in_flight } = self.credit_of(now, account, it);
         let undescribed =
             |stamps| SavedGap { since: self.present, ..SavedGap::undescribed(Some(it.identity.clone()), stamps) };
         let mut gaps = Vec::from_iter(self.unnamed_by(it).map(undescribed));
         if it.was_out_of_sight {
             let anything = SavedGap { since: self.present, ..of_anything(&it.identity) };
             // Even a dialler leaves more than a wait if it has said that it holds something there.
-            let has_marked = self.tracker.has_marked_beyond_span(link);
+            let has_marked = account.has_marked_beyond_span || account.is_sparse_beyond_span;
             gaps.push(if has_marked { SavedGap { end: GapEnd::Return, ..anything } } else { anything });
         }
         let Some(least) = least else { return gaps };
@@ -48,9 +51,10 @@ impl Readiness {
             let is_compared = it.cover.was_asked || it.deliveries.is_sending(now);
             let (peer, salt, latest) = (&it.identity, it.salt, self.latest_stamp());
             let departure = Departure { peer, salt, awaited_to, is_compared, flooded, latest, ids_max };
-            gaps.extend(self.tracker.would_leave(now, link, &departure));
+            let ends_by_arrival = |gap: &SavedGap| matches!(gap.end, GapEnd::Arrival { .. } | GapEnd::Announced { .. });
+            gaps.extend(account.gaps(now, &departure).into_iter().filter(|it| !is_in_flight || ends_by_arrival(it)));
         }
-        if !it.has_handed_over {
+        if !it.has_handed_over && !is_in_flight {
             // Only the wait for what it has not shown lapses.
             let anything = |lasts: bool| SavedGap {
                 end: if lasts { GapEnd::Return } else { GapEnd::Time(self.wait_for(it)) },
@@ -59,7 +63,7 @@ impl Readiness {
             if let Some(was_sending) = self.would_not_say(now, it) {
                 gaps.push(SavedGap { is_awaited: true, ..anything(was_sending) });
             } else if self.is_unprobed_supplier(now, it) {
-                gaps.push(anything(!it.record.has_answered && !self.tracker.has_sampled(link)));
+                gaps.push(anything(!it.record.has_answered && !account.has_sampled()));
             }
         }
         let is_borne_out = it.deliveries.is_delivering(now) || self.absence.as_ref().is_some_and(|it| it.has_fetched);
@@ -67,21 +71,20 @@ impl Readiness {
         gaps
     }
 
-    fn credit_of(&self, now: Instant, link: LinkId, it: &Witness) -> Credit {
+    fn credit_of(&self, now: Instant, account: &Account, it: &Witness) -> Credit {
         let Witness { record, deliveries, .. } = it;
         let is_decisive = !it.is_minority || self.has_lapsed() && it.is_trusted;
         let is_certain =
             self.is_open(it) || self.is_believed(it) && (it.is_ahead() || is_decisive && record.has_count_from(now));
         let owes_all = is_certain || self.has_more(now, it);
         // What is not yet overdue is mostly about to come, so it is not worth keeping against a crash.
-        let is_due = record.is_unheard()
-            || record.is_lacking(now)
-            || deliveries.is_amid_backlog(now, false)
-            || self.tracker.is_due(link);
+        let is_due =
+            record.is_unheard() || record.is_lacking(now) || deliveries.is_amid_backlog(now, false) || account.is_due();
         let is_mere_claim = it.is_stranger || it.is_outvoted || deliveries.has_disowned();
         let weight = if is_mere_claim { self.least_weight(now, it) } else { Some(Weight::Any) };
-        let least = if owes_all { Some(Weight::Any) } else { weight.filter(|_| is_due) };
-        Credit { is_awaited: is_certain || it.is_lost && it.is_trusted && least == Some(Weight::Any), least }
+        let least = if owes_all { Some(Weight::Any) } else { weight.filter(|_| is_due || self.ledger.is_last) };
+        let is_awaited = is_certain || it.is_lost && it.is_trusted && least == Some(Weight::Any);
+        Credit { is_awaited, least, is_in_flight: !owes_all && !is_due }
     }
 
     /// The stamps of the names that a peer has given beyond its quota. A node that is stopping is sent more until its last moment.
@@ -151,12 +154,22 @@ impl Readiness {
         for (it, from) in self.witnesses.values_mut().zip(times) {
             it.was_out_of_sight &= !it.cover.is_as_of(self.returned.0);
             if it.cover.is_as_of(from) {
-                let unread = it.word.unread().filter(|_| it.word.has_said_unread());
-                self.tracker.gaps.covered(&it.identity, from, &without(&[SliceRange::ALL], unread.as_slice()));
+                self.tracker.gaps.covered(&it.identity, from, &it.word.readable_of(&[SliceRange::ALL]));
                 if is_stale {
                     self.tracker.gaps.stop_awaiting(&it.identity);
                 }
             }
+        }
+    }
+
+    /// A peer that is back has been covered in these ranges. Its gaps there need not wait for the present, which keeps differing.
+    pub(super) fn narrow_gaps(&mut self, link: LinkId, asked_at: Instant, ranges: &[SliceRange]) {
+        let counts =
+            |it: &&Witness| it.is_back && !it.was_out_of_sight && asked_at > self.returned.0.max(it.word.readable_from);
+        if let Some(it) = self.witnesses.get(&link).filter(counts).filter(|_| self.refuted_lag.is_none()) {
+            let mut ranges = Vec::from_iter(ranges.iter().map(|it| it.within(self.all_stamps())));
+            join(&mut ranges);
+            self.tracker.gaps.covered(&it.identity, asked_at, &it.word.readable_of(&ranges));
         }
     }
 
@@ -238,7 +251,7 @@ impl Readiness {
     pub fn is_settled(&self, now: Instant, link: LinkId) -> bool {
         let is_settled = |it: &Witness| {
             !it.cover.is_wanted()
-                && self.tracker.stamps_of(link, self.flooded_slices().start).is_none()
+                && self.tracker.account(link).and_then(|it| it.stamps(self.flooded_slices().start)).is_none()
                 && self.gaps_of(now, (link, it), 0).is_empty()
                 && !self.callbacks.is_under_way(now, it)
         };

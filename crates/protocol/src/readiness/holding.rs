@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use tidewire_transaction::{Entry, Slice, TransactionId};
 
 use super::Readiness;
-use crate::absence::{Admitted, GapTracker, Occasion, Origin};
+use crate::absence::{Admitted, GapTracker, Occasion, Origin, Unsettled};
 use crate::context::Context;
 use crate::holdings::{Clue, Holdings};
 use crate::links::Peer;
 use crate::types::range::{FLOODED_SLICES, intersection, join};
-use crate::wire::{Announcement, Features, HalfId, Holding, Method, Naming, Parts, Query};
+use crate::wire::{Features, HalfId, Holding, Method, Naming, Parts, Query};
 use crate::{Instant, LinkId, Message, Pool, Reached, SliceRange};
 
 /// So many of a peer's lists, and words of what is unlisted, are saved at once.
@@ -114,7 +114,8 @@ impl Readiness {
         self.tracker.covered(link, context.now, same);
         let has_answered = |key| self.witnesses.values().any(|it| it.identity.key == key && it.record.has_answered);
         if !differing.is_empty() && self.witnesses.get(&link).is_some_and(|it| !has_answered(it.identity.key)) {
-            self.tracker.probe_differs(context.now, link, &intersection(differing, &[self.all_stamps()]));
+            let differing = intersection(differing, &[self.all_stamps()]);
+            self.tracker.with(link, |it| it.probe_differs(context.now, &differing));
         }
         self.tell_ids(context, holdings, link, Occasion::Echoing { same, differing });
     }
@@ -164,22 +165,24 @@ impl Readiness {
         self.record_new_gap(now, link);
     }
 
-    /// The flood has not settled an announcement in time, which came then. Only stamps in the `span` count.
+    /// Only stamps in the `span` count.
     pub fn keep_announcement(
         &mut self,
         now: Instant,
         span: SliceRange,
         (link, naming): (LinkId, Naming),
-        it: (Announcement, Instant),
+        it: Unsettled,
     ) {
-        if it.0.stamps().within(span).width() > 0 {
-            self.tracker.announced(now, link, naming, it);
+        if it.announcement.stamps().within(span).width() > 0 {
+            self.tracker.with(link, |account| account.announced(now, naming, it));
+            self.record_new_gap(now, link);
         }
     }
 
     /// A peer has given these as landmarks of its log.
     pub fn marked(&mut self, now: Instant, span: SliceRange, link: LinkId, ids: impl Iterator<Item = TransactionId>) {
-        self.tracker.marked(now, link, ids.map(|id| HalfId::of(&id)).filter(|id| span.contains(id.slice)));
+        let ids = ids.map(|id| HalfId::of(&id)).filter(|id| span.contains(id.slice));
+        self.tracker.with(link, |it| it.marked(now, ids));
     }
 
     /// Gives a peer the node's claim if that has changed, and its receipts.

@@ -24,6 +24,8 @@ pub(super) struct Ledger {
     saved: Arc<[SavedGap]>,
     due_at: Instant,
     has_new_peer: bool,
+    /// The run is ending, so nothing that a peer has shown is about to come.
+    pub is_last: bool,
     /// Those of the last run as they were, for as long as the clock by which they expire may be ahead.
     recalled: Vec<SavedGap>,
 }
@@ -68,7 +70,7 @@ impl Readiness {
         }
         let mut all = self.ledger.recalled.clone();
         all.extend(self.tracker.gaps.iter().filter(|it| !self.ledger.is_recalled(it)).map(|it| SavedGap::clone(it)));
-        let mut ids_left = LINKS_IDS_MAX;
+        let mut ids_left = if self.ledger.is_last { usize::MAX } else { LINKS_IDS_MAX };
         for link in self.witnesses.iter().map(|(&link, _)| link).chain(self.uncrossed.links()) {
             let ids_max = ids_left.max(LINK_IDS_MIN);
             let gaps = match self.witnesses.get(&link) {
@@ -95,6 +97,12 @@ impl Readiness {
             (self.ledger.due_at, self.ledger.has_new_peer) = (now, true);
             self.record_gaps(now);
         }
+    }
+
+    /// The run ends, and with it each link.
+    pub fn record_last_gaps(&mut self, now: Instant) {
+        (self.ledger.due_at, self.ledger.is_last) = (now, true);
+        self.record_gaps(now);
     }
 
     /// The time has moved back, so what had expired of the last run's gaps may be lacking again.

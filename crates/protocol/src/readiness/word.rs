@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::RETURN_TIME;
 use super::hearsay::join;
+use crate::types::range::without;
 use crate::wire::Caveat;
 use crate::{Instant, Message, SliceRange};
 
@@ -163,8 +164,9 @@ impl Exchange {
         self.unread_heard.unwrap_or(self.heard.own_caveat())
     }
 
-    pub fn has_said_unread(&self) -> bool {
-        self.unread_heard.is_some()
+    /// These ranges, which are in order, but for what it has said that it cannot read.
+    pub fn readable_of(&self, ranges: &[SliceRange]) -> Vec<SliceRange> {
+        without(ranges, self.unread_heard.flatten().as_slice())
     }
 
     /// The messages that bring the peer up to date. The word `is_faint` if it would go no further, though its cause goes on.

@@ -23,6 +23,13 @@ impl<P: Pool> Relay<P> {
         self.repair.handover.progress(self.context.now, &self.links)
     }
 
+    /// Call it after the last input, and then keep what is [saved](Self::saved). That then has all that peers have shown and not sent.
+    pub fn end_run(&mut self) {
+        self.flood.unsettle_all();
+        self.keep_unsettled();
+        self.repair.readiness.record_last_gaps(self.context.now);
+    }
+
     /// Peers take the pool to stand still from then on, so they are told again after each change.
     pub(super) fn say_leaving(&mut self) {
         if self.repair.handover.has_begun() {

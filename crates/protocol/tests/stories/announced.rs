@@ -66,6 +66,47 @@ fn nor_is_it_if_the_node_crashes_beside_its_holder() {
     run_without_404(&mut network, CAROL, &hers, 45);
 }
 
+/// W1474. She has announced a few, which Carol has asked for, or more than Carol may ask for at once.
+#[test]
+fn nor_if_the_node_ends_a_moment_after_the_announcement() {
+    for (origin, count, is_stopped) in
+        [(MALLORY, 5, true), (ALICE, 200, true), (ALICE, 200, false), (MALLORY, 200, false)]
+    {
+        let mut network = linked(20);
+        network.intercept(ALICE, only_announce);
+        let hers = burst(&mut network, origin, count);
+        network.run_for(milliseconds(700));
+        is_stopped.then(|| network.hand_over(CAROL));
+        network.cut_off([ALICE, MALLORY]);
+        network.restart(CAROL);
+        run_without_404(&mut network, CAROL, &hers, 45);
+        hers.iter().for_each(|it| network.accept(BOB, it));
+        network.run_for(seconds(15));
+        assert!(!network.is_partial(CAROL), "{count} of {origin}: {:?}", network.gaps(CAROL));
+    }
+}
+
+/// W1475. Like a peer of 0.2.1, she makes no claim.
+#[test]
+fn the_rest_of_an_unclaimed_burst_is_not_denied_once_its_start_has_come() {
+    for lives_ms in [500, 3000] {
+        let mut network = linked(20);
+        network.intercept(ALICE, |_, it| Some(it).filter(|it| !matches!(it, Message::Holding(_))));
+        network.restart(ALICE);
+        network.load(&[ALICE, BOB], 20, seconds(10));
+        network.run_for(seconds(3));
+        network.intercept(ALICE, only_announce);
+        let shown = burst(&mut network, ALICE, 200);
+        network.run_for(milliseconds(400));
+        network.intercept(ALICE, |to, it| Some(it).filter(|it| to != CAROL || *it == Message::KeepAlive));
+        let rest = burst(&mut network, ALICE, 10);
+        network.run_for(milliseconds(lives_ms - 400));
+        lose_alices_side(&mut network);
+        shown.iter().for_each(|it| network.accept(BOB, it));
+        run_without_404(&mut network, CAROL, &rest, 40);
+    }
+}
+
 /// Tags of 8 bits are all taken in that slice.
 #[test]
 fn others_with_the_same_short_id_do_not_make_up_for_one() {

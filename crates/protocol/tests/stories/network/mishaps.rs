@@ -58,6 +58,7 @@ impl Network {
 
     /// Its links close, and dials are refused, until it is [revived](Self::revive).
     pub fn kill(&mut self, node: usize) {
+        self.end_run(node);
         for (link, ends) in (0..).map(LinkId).zip(self.links.clone()).filter(|(_, ends)| ends.contains(&node)) {
             self.drop_queues(link);
             self.transmit(link, node, ends[0] + ends[1] - node, Input::Closed(link));
