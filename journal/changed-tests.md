@@ -1386,3 +1386,4 @@ A second reader found those as strict, with one loss. Each story under T600 stop
 | `processors_that_carry_a_surge_should_get_over_a_shortage` | It passed, and now must. A shortage that is twice as deep is T160's expected failure | Not yet |
 | `nor_do_outages_of_any_length_and_files_that_vanish_and_return` | It failed under load, in 0.3.0 too: 20 of 347 runs of seeds 13 and 42, with 80 at once on four cores. The first guess was an image taken while the roll was written, but the state lasted. A growing file was away at a start that missed nothing, and returned under the running store, so `verify` called it unlisted. The test now removes such a file and imports nothing from it, before it checks that all acknowledged transactions are held. Then 0 of 323 runs failed | Not yet. It no longer objects to an unlisted file that has been away |
 | `nor_if_it_has_been_linked_for_long` | It asked at one instant whether the node is whole. Beside a peer that never pulls, the node was not for 16 of 200 s before the fix of W1474, which moved one such episode to that instant. It now allows 25 of 200, wants all payments 100 s sooner, and forbids 404s for 100 s longer | Not yet |
+| `only_one_stream_stalls` | Its proxy knew a stream only at a connection's start, and so missed TypeScript's, which Node.js opens on a used one. It now stalls those too | Not yet |

@@ -6,4 +6,4 @@
 - **Cause:** Once the answer has begun, nginx never resumes a write of the request that has blocked. A ping is too small to block, so it passed. After each timeout the clients opened another stream.
 - **Fix:** [In three places](../../decisions/streams-behind-nginx.md). The block lets no stream through. A node answers no opening ping that has come through nginx, and ends such a stream after 5 s of silence within a transaction. A client whose stream has stalled keeps to batches for six hours.
 - **Test:** The cases `streams_stall_behind_the_documented_proxy`, `pause_stalls_a_stream_behind_the_documented_proxy` and `streams_stall_behind_the_former_proxy_block`; `clients/tests/stalls.py`.
-- **Cost:** Behind nginx there are only batches. A node that is silent for 5 to 21 s also costs a client its streams for six hours. A gateway of one's own that waits for its ping must now be able to send batches there.
+- **Cost:** Behind nginx there are only batches. A node that is silent for 5 to 21 s also cost a client its streams for six hours, which is [T1784](T1784-pause-ends-streams-for-six-hours.md). A gateway of one's own that waits for its ping must now be able to send batches there.

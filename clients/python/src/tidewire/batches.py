@@ -21,8 +21,10 @@ BATCH_BYTES_MAX = 512 << 10
 BATCHES_MIN, GAP_MAX = 4, 1.0
 # After a stream that could not be opened.
 RETRY_AFTER = 60.0
-# After one that has stalled, as some proxies have them do once a write blocks. It may also have been the node that was silent.
+# After one that has stalled, as some proxies have them do once a write blocks.
 RETRY_AFTER_A_STALL = 6 * 3600.0
+# If a short question then has no answer in this time, it was the node that was silent.
+SILENT_AFTER = 3.0
 # A stream answers each transaction as it comes, and not each batch.
 STREAM_TIMEOUT = TIMEOUT + upload_time(SIZE_MAX)
 # The batches under way on it. Their answers fit in what a node keeps unread, so one thread can both write and read.
@@ -88,7 +90,15 @@ class Uplink:
             self._stream.close()
             if self._stream.has_stalled and self._terms:
                 self._stalled_at[self._terms[0]] = time.monotonic()
+                in_the_background(partial(self._excuse_if_silent, self._terms[0]))
         self._stream, self._run, self._window = None, 0, 1
+
+    def _excuse_if_silent(self, node: Node) -> None:
+        try:
+            node.status(SILENT_AFTER)
+        except NodeError as error:
+            if not error.status:
+                self._stalled_at.pop(node, None)
 
     def _stream_for(self, terms: Terms) -> Stream | None:
         now = time.monotonic()
@@ -105,9 +115,7 @@ class Uplink:
         is_due &= now - self._stalled_at.get(terms[0], -1e9) >= RETRY_AFTER_A_STALL
         if not self._stream and self._run >= BATCHES_MIN and is_due and "/" not in (terms[2] or ""):
             self._tried_at[terms] = now
-            # No thread can be started while the program ends.
-            with contextlib.suppress(RuntimeError):
-                threading.Thread(target=self._open, args=[terms], name="tidewire-opener", daemon=True).start()
+            in_the_background(partial(self._open, terms))
         return self._stream
 
     def _open(self, terms: Terms) -> None:
@@ -147,3 +155,9 @@ class Uplink:
         if time.monotonic() - began < TIMEOUT / 2:
             self._bytes_max = min(2 * self._bytes_max, BATCH_BYTES_MAX)
         return results
+
+
+def in_the_background(work: Callable[[], None]) -> None:
+    # No thread can be started while the program ends.
+    with contextlib.suppress(RuntimeError):
+        threading.Thread(target=work, name="tidewire-opener", daemon=True).start()

@@ -3,7 +3,8 @@
 //! A client that submits now and then needs none. One is opened beside the requests once those follow closely on each other,
 //! and takes their place when it has been seen to work. A node of 0.2.1 has none, and many proxies let none through.
 //!
-//! Some let one through until a write blocks, and then no further. So after a stream has been silent, requests stay.
+//! Some let one through until a write blocks, and then no further. So after a stream has been silent, requests stay, unless
+//! the node answers no request either.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -18,8 +19,10 @@ const REQUESTS_MIN: u32 = 4;
 const GAP_MAX: Duration = Duration::from_secs(1);
 /// After one that could not be opened.
 const RETRY_AFTER: Duration = Duration::from_secs(60);
-/// After one that has stalled. It may have been the node that was silent, and a try can cost 21 s.
+/// After one that has stalled, since a try can cost 21 s.
 const RETRY_AFTER_A_STALL: Duration = Duration::from_hours(6);
+/// If a short question then has no answer in this time, it was the node that was silent.
+const SILENT_AFTER: Duration = Duration::from_secs(3);
 
 /// One for each set of terms, since those are the whole request's.
 #[derive(Debug, Default)]
@@ -63,10 +66,21 @@ impl Outlets {
     }
 
     /// For what was sent on a stream.
-    pub fn note_failure(&self, setback: &Setback) {
-        for mut outlet in self.0.iter().filter(|_| matches!(setback, Setback::Silent(_))).map(|it| lock(it)) {
+    pub fn note_failure(&self, client: &Client, setback: &Setback) {
+        // Many calls may fail with one stream.
+        let is_known = || lock(&self.0[0]).due_at > Some(Instant::now() + RETRY_AFTER);
+        if !matches!(setback, Setback::Silent(_)) || is_known() {
+            return;
+        }
+        for mut outlet in self.0.iter().map(|it| lock(it)) {
             (outlet.stream, outlet.due_at) = (None, Some(Instant::now() + RETRY_AFTER_A_STALL));
         }
+        let (outlets, client) = (self.0.clone(), client.clone());
+        tokio::spawn(async move {
+            if timeout(SILENT_AFTER, client.health()).await.is_err() {
+                outlets.iter().for_each(|it| lock(it).due_at = None);
+            }
+        });
     }
 
     /// As [`Client::dial_anew`].

@@ -130,7 +130,7 @@ impl Network {
         let answers = match stream {
             Some(stream) => {
                 let replies = node.upload(size, limit, stream.send(batch.into())).await;
-                replies.map(|it| (it, stream.run)).inspect_err(|it| node.outlets.note_failure(it))
+                replies.map(|it| (it, stream.run)).inspect_err(|it| node.outlets.note_failure(&node.client, it))
             }
             None => node.upload(size, limit, node.client.as_submitter(tag).submit_with(batch, options)).await,
         };

@@ -91,7 +91,7 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
                     pending.for_each(|it| it.note_failure(node, &setback));
                     node.note_setback(&setback);
                     network.prefer((number + 1) % network.shared.nodes.len());
-                    node.outlets.note_failure(&setback);
+                    node.outlets.note_failure(&node.client, &setback);
                     // A refusal says that nothing is stored, which only a batch's own answer can.
                     failure = Some(setback).filter(Setback::leaves_doubt);
                 }
