@@ -41,29 +41,32 @@ class Clock:
         self._reading: Reading | None = None
 
     def now_ms(self, nodes: Sequence[Node], patience: float) -> int:
+        if reading := self._reading:
+            age = time.monotonic() - reading.steady
+            if age <= REFRESH_AFTER and abs(time.time() - reading.wall - age) <= DRIFT_MAX:
+                return int(reading.time_ms + 1000 * age)
         deadline = time.monotonic() + patience
         while True:
             try:
-                return self._now_ms(nodes)
+                return self._refreshed_ms(nodes)
             except Unavailable:
                 if (left := deadline - time.monotonic()) <= 0:
                     raise
             time.sleep(min(REST * random.uniform(1, 1.5), left))
 
-    def _now_ms(self, nodes: Sequence[Node]) -> int:
+    def _refreshed_ms(self, nodes: Sequence[Node]) -> int:
         reading = self._reading
-        if not reading or not reading.still_counts() or time.monotonic() - reading.steady > REFRESH_AFTER:
-            try:
-                reading = self._ask(nodes)
-            except Unavailable:
-                if not reading or not reading.still_counts():
-                    raise
-                self._reading = Reading(reading.now_ms(), reading.error_max_ms, reading.ttl_ms)
+        try:
+            reading = self._ask(nodes)
+        except Unavailable:
+            if not reading or not reading.still_counts():
+                raise
+            self._reading = Reading(reading.now_ms(), reading.error_max_ms, reading.ttl_ms)
         return int(reading.now_ms())
 
-    def age(self, stamp_ms: int) -> float:
-        """As a share of `max-clock-error`."""
-        return (it.now_ms() - stamp_ms) / max(it.error_max_ms, 1) if (it := self._reading) else 0
+    def stamp_of_age(self, share: float) -> float:
+        """The stamp that is now as old as this share of `max-clock-error`."""
+        return it.now_ms() - share * max(it.error_max_ms, 1) if (it := self._reading) else float("-inf")
 
     def has_expired(self, stamp_ms: int) -> bool:
         return (it := self._reading) is not None and it.now_ms() - stamp_ms > it.ttl_ms + it.error_max_ms

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-import base64
+import binascii
 import contextlib
 import itertools
 import json
@@ -10,7 +10,7 @@ import logging
 import math
 import random
 import time
-from collections import OrderedDict
+from collections import deque
 from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -23,7 +23,7 @@ from .voids import Void, as_voids
 
 log = logging.getLogger("tidewire")
 
-# About 100 MB, and over a minute of the peak. A move repeats seconds.
+# About 90 MB, and over a minute of the peak. A move repeats seconds.
 REMEMBERED_MAX = 500_000
 GLANCE_TIMEOUT = 1.5
 MARGIN_MIN = 0.02
@@ -79,7 +79,8 @@ class Follower:
             raise ValueError("the keys are not all of one size")
         self._filter = {"shard": "{}/{}".format(*shard) if shard else None, "shard_by": shard_by, "key_size": key_size}
         self._keys = None if keys is None else b"".join(keys)
-        self._given: OrderedDict[str, None] = OrderedDict()
+        self._given: set[str] = set()
+        self._given_in_order: deque[str] = deque()
         self._made_at = self._whole_at = self._glance_at = self._warn_at = self._may_list_at = time.monotonic()
         self._has_backlog = self._had_more = False
         self._first_page_took = 0.0
@@ -211,16 +212,17 @@ class Follower:
         lines = lines_of(self._nodes[0], text)
         if not (lines or in_part) or (query["gaps"] and "gaps" not in lines[-1]):
             raise NodeError(f"{self._nodes[0].url}: the listing was broken off")
+        heartbeats = [it for it in lines if "id" not in it]
         return {
             "gaps": lines[-1]["gaps"] if query["gaps"] else (),
             # A proxy may end an answer properly that the node has broken off. Without a last line, a page has to show the end.
             "is_whole": bool(lines) and ("gaps" in lines[-1] or "end" in lines[-1]),
             "admissions": [it for it in lines if "id" in it],
             "next": next((it["cursor"] for it in reversed(lines) if "cursor" in it), self._cursor),
-            "overdue": any(it.get("overdue") for it in lines),
+            "overdue": any(it.get("overdue") for it in heartbeats),
             "more": in_part,
-            "voids": next((it["voids"] for it in reversed(lines) if "voids" in it), ()),
-            **{flag: in_part and any(it.get(flag) for it in lines) for flag in ("partial", "behind")},
+            "voids": next((it["voids"] for it in reversed(heartbeats) if "voids" in it), ()),
+            **{flag: in_part and any(it.get(flag) for it in heartbeats) for flag in ("partial", "behind")},
         }
 
     def _take(self, page: Json) -> Page:
@@ -228,18 +230,21 @@ class Follower:
         new = {it["id"]: self._checked(it) for it in page["admissions"] if it["id"] not in self._given}
         if page.get("overdue"):
             log.warning("WARNING: the follower has been behind what was expiring, so payments may have expired unread")
-        self._given.update(dict.fromkeys(new))
-        while len(self._given) > REMEMBERED_MAX:
-            self._given.popitem(last=False)
+        self._given.update(new)
+        self._given_in_order.extend(new)
+        for _ in range(len(self._given) - REMEMBERED_MAX):
+            self._given.remove(self._given_in_order.popleft())
         self._cursor = page["next"]
         # A stream names them only when they change.
         self._voids = as_voids(page.get("voids", ())) or self._voids
         return Page(list(new.values()), page["next"], bool(page.get("overdue")), self._voids)
 
     def _checked(self, admission: Json) -> Transaction:
-        with contextlib.suppress(ValueError, KeyError):
-            if (transaction := Transaction(base64.b64decode(admission["body"]))).id == admission["id"]:
+        try:
+            if (transaction := Transaction(binascii.a2b_base64(admission["body"]))).id == admission["id"]:
                 return transaction
+        except (ValueError, KeyError):
+            pass
         raise NodeError(f"{self._nodes[0].url}: the bytes served as {admission['id']} do not match it")
 
     def _prefer_a_better_node(self, page: Json) -> None:
@@ -278,10 +283,12 @@ def despite_a_limit(read: Callable[[], Json]) -> Json:
 
 
 def lines_of(node: Node, text: bytes) -> list[Json]:
-    try:
-        return [dict(json.loads(line)) for line in text.splitlines()]
-    except (ValueError, TypeError):
-        raise NodeError(f"{node.url}: the answer is not a Tidewire node's") from None
+    """As one array, since a call of the parser costs as much as a line."""
+    with contextlib.suppress(ValueError):
+        lines: list[Json] = json.loads(b"[%b]" % text.removesuffix(b"\n").replace(b"\n", b","))
+        if all(isinstance(it, dict) for it in lines):
+            return lines
+    raise NodeError(f"{node.url}: the answer is not a Tidewire node's")
 
 
 def glance(node: Node) -> int:

@@ -202,7 +202,7 @@ class Node:
 
 
 def framed(batch: Sequence[Transaction]) -> bytes:
-    return b"".join(len(it.raw).to_bytes(4, "big") + it.raw for it in batch)
+    return b"".join([len(it.raw).to_bytes(4, "big") + it.raw for it in batch])
 
 
 def upload_time(size: int) -> float:

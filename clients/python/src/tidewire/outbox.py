@@ -45,7 +45,7 @@ class Outbox:
 
     def draft(self, transaction: Transaction) -> None:
         """Leaves it for a later run, in case this one is killed before it has a result."""
-        if path := self._save_draft(transaction):
+        if self._folder and (path := self._save_draft(transaction)):
             self._drafts[transaction.id] = path
 
     def withdraw(self, id: str) -> bool:
@@ -58,19 +58,23 @@ class Outbox:
         return True
 
     def keep(self, transaction: Transaction, *, is_unconfirmed: bool = False) -> None:
+        id = transaction.id
         with self._lock:
-            if transaction.id not in self._kept:
-                self._kept[transaction.id] = transaction
+            if id not in self._kept:
+                self._kept[id] = transaction
                 self._bytes += len(transaction.raw) + ENTRY_BYTES
-            (self._unconfirmed.add if is_unconfirmed else self._unconfirmed.discard)(transaction.id)
-            while self._bytes > MEMORY_BYTES_MAX:
-                id, oldest = self._kept.popitem(last=False)
-                self._bytes -= len(oldest.raw) + ENTRY_BYTES
+            if is_unconfirmed:
+                self._unconfirmed.add(id)
+            else:
                 self._unconfirmed.discard(id)
+            while self._bytes > MEMORY_BYTES_MAX:
+                _, oldest = self._kept.popitem(last=False)
+                self._bytes -= len(oldest.raw) + ENTRY_BYTES
+                self._unconfirmed.discard(oldest.id)
         # A kill must not leave a part under the final name. If the draft is gone, another process has renamed it.
-        if path := self._drafts.pop(transaction.id, None) or self._save_draft(transaction):
+        if self._folder and (path := self._drafts.pop(id, None) or self._save_draft(transaction)):
             with contextlib.suppress(OSError):
-                path.replace(path.with_name(transaction.id))
+                path.replace(path.with_name(id))
 
     def is_unconfirmed(self, id: str) -> bool:
         """Whether it is kept, and no second node is known to have it."""

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import enum
 import time
-from collections.abc import Sequence
-from dataclasses import dataclass, field
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 
 from .ancestors import REST_AT_A_LIMIT
 from .errors import Misdated, Outdated, Rejected, TidewireError, Unconfirmed
@@ -34,32 +34,29 @@ class Setback:
     retry_after: float = 0
 
 
-@dataclass
 class Pending:
-    submission: Submission
-    parents: list[str]
-    deadline: float
-    # Any other may have been sent before, so a refused request does not show that it will not spread.
-    is_new: bool
-    # Whether a wallet has just had it endorsed, and would sign again.
-    is_fresh: bool = False
-    # Whether a node may have got it, and not only turned it away at a limit, or for the stamp of a fresh one.
-    was_judged: bool = False
-    is_under_way: bool = False
-    was_accepted: bool = False
-    seemed_too_old: bool = False
-    had_a_free_try: bool = False
+    """Nearly all get through at their first try, and so never have more members of their own than they are made with."""
+
+    was_accepted = seemed_too_old = had_a_free_try = False
     # What a node lacked at its last verdict, and could not be given.
     missing: Sequence[str] = ()
-    due_at: float = 0
-    tries: int = 0
+    due_at = 0.0
+    tries = refusals = restamps = 0
     # The rests grow only with the tries since.
-    tries_until_a_limit: int = 0
-    refusals: int = 0
-    restamps: int = 0
+    tries_until_a_limit = 0
     # By their keys, if one is not enough.
-    holders: dict[str, Holder] = field(default_factory=dict)
-    last_obstacles: dict[Node, Obstacle] = field(default_factory=dict)
+    holders: Mapping[str, Holder] = {}
+    last_obstacles: Mapping[Node, Obstacle] = {}
+
+    def __init__(self, submission: Submission, deadline: float, is_new: bool, is_fresh: bool) -> None:
+        self.submission, self.parents, self.deadline = submission, submission.transaction.parents, deadline
+        # Any other may have been sent before, so a refused request does not show that it will not spread.
+        self.is_new = is_new
+        # Whether a wallet has just had it endorsed, and would sign again.
+        self.is_fresh = is_fresh
+        # Whether a node may have got it, and not only turned it away at a limit, or for the stamp of a fresh one.
+        self.was_judged = False
+        self.is_under_way = False
 
     @property
     def may_spread(self) -> bool:
@@ -76,7 +73,7 @@ class Pending:
         self.refusals += setback.obstacle is Obstacle.REFUSED
         self.was_accepted |= setback.obstacle is Obstacle.UNRELAYED
         self.seemed_too_old |= setback.obstacle is Obstacle.TOO_OLD
-        self.last_obstacles[node] = setback.obstacle
+        self.last_obstacles = {**self.last_obstacles, node: setback.obstacle}
         if self.is_limited:
             self.tries_until_a_limit = self.tries
         rounds, place = (self.tries - self.tries_until_a_limit) // node_count, self.tries % node_count

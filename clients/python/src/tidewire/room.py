@@ -19,5 +19,9 @@ class Room:
     def note_outdated(self) -> None:
         self._count_max = COUNT_MIN
 
-    def note_served(self, age: float) -> None:
-        self._count_max = min(self._count_max + (age < AGE_PROMPT), COUNT_MAX)
+    @property
+    def may_grow(self) -> bool:
+        return self._count_max < COUNT_MAX
+
+    def note_served_promptly(self) -> None:
+        self._count_max += 1

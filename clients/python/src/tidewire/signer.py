@@ -6,7 +6,7 @@ import hashlib
 import re
 from collections.abc import Sequence
 
-from .transaction import PAYER_SIZE, SIZE_MAX, TAIL_SIZE, WITH_VOUCHER, Transaction
+from .transaction import HEAD, PAYER_SIZE, SIZE_MAX, TAIL_SIZE, WITH_VOUCHER, contents_of
 
 Key = bytes | str
 
@@ -38,10 +38,10 @@ class Signer:
 
     def draft(self, terms: bytes, parents: Sequence[str], now_ms: int) -> bytes:
         """A payment that lacks only its endorsement, stamped with the time or with its latest parent's stamp."""
-        plain = Transaction.wrap(terms, parents, now_ms).raw
-        if (size := len(plain) + PAYER_SIZE + TAIL_SIZE) > SIZE_MAX:
+        contents, parents_ms = contents_of(terms, parents)
+        if (size := HEAD.size + len(contents) + PAYER_SIZE + TAIL_SIZE) > SIZE_MAX:
             raise ValueError(f"the transaction would have {size} bytes, and the limit is {SIZE_MAX}")
-        signed = bytes([WITH_VOUCHER]) + plain[1:] + self.public_key
+        signed = HEAD.pack(WITH_VOUCHER, max(now_ms, parents_ms)) + contents + self.public_key
         return signed + self._sign(b"tidewire payment 1", signed)
 
     def sign_request(self, sponsor: bytes, body: bytes) -> bytes:

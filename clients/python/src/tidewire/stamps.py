@@ -4,7 +4,7 @@ import threading
 import time
 
 from .recent import Recent
-from .transaction import Transaction
+from .transaction import COUNT_AT, HEAD, Transaction
 
 REMEMBERED_MAX = 200_000
 # Beyond this lead over the clock, each takes its millisecond.
@@ -29,31 +29,32 @@ class Stamps:
         self._lock = threading.RLock()
         self._stamping: bytes | None = None
 
-    def stamp(self, draft: Transaction, now_ms: int) -> Transaction:
-        """The draft's own stamp is the earliest that its parents allow."""
-        contents, parents_ms = draft.raw[9:], draft.created_ms
-        earliest_ms = max(now_ms, parents_ms)
+    def stamp(self, contents: bytes, parents_ms: int, now_ms: int) -> Transaction:
+        """The first two are from `contents_of`."""
+        stamp_ms = earliest_ms = max(now_ms, parents_ms)
+        key, lead_ms = hash(contents), 0
         with self._lock:
             if (interrupted := self._stamping) == contents:
                 raise RuntimeError("a signal's handler cannot submit the very payload whose `submit` it has interrupted")
             try:
                 self._stamping = contents
-                lead_ms = lead_beyond(self._last_ms.get(hash(contents)), earliest_ms)
-                stamp_ms = earliest_ms + max(lead_ms, lead_beyond(self._floors.get(parents_ms), earliest_ms))
-                self._last_ms.set(hash(contents), stamp_ms)
+                if (last_ms := self._last_ms.get(key)) or self._floors:
+                    lead_ms = lead_beyond(last_ms, earliest_ms)
+                    stamp_ms += max(lead_ms, lead_beyond(self._floors.get(parents_ms), earliest_ms))
+                self._last_ms.set(key, stamp_ms)
                 self._note_lead(parents_ms, stamp_ms, now_ms)
             finally:
                 self._stamping = interrupted
             if lead_ms > LEAD_MAX_MS:
                 time.sleep(0.001)
-        return Transaction(draft.raw[:1] + stamp_ms.to_bytes(8, "big") + contents)
+        return Transaction(HEAD.pack(1, stamp_ms) + contents)
 
-    def stamp_unless_stuck(self, draft: Transaction, now_ms: int) -> Transaction | None:
+    def restamp_unless_stuck(self, earlier: Transaction, now_ms: int) -> Transaction | None:
         """For the sender. A signal's handler may be waiting for that, on a thread that was stamping."""
         if not self._lock.acquire(timeout=STUCK_AFTER):
             return None
         try:
-            return self.stamp(draft, now_ms)
+            return self.stamp(earlier.raw[COUNT_AT:], earlier.created_ms, now_ms)
         finally:
             self._lock.release()
 

@@ -6,10 +6,11 @@ import hashlib
 import re
 import struct
 from collections.abc import Sequence
-from dataclasses import dataclass
-from functools import cached_property
+from dataclasses import dataclass, field
 
-HEADER = struct.Struct(">BQB")
+# The version and the stamp. The number of parents follows.
+HEAD = struct.Struct(">BQ")
+COUNT_AT, HEADER_SIZE = HEAD.size, HEAD.size + 1
 ID_SIZE = 40
 ID_PATTERN = re.compile("[0-9a-f]{80}")
 PARENTS_MAX = 64
@@ -19,43 +20,42 @@ WITH_VOUCHER = 2
 PAYER_SIZE, TAIL_SIZE = 96, 176
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, init=False)
 class Transaction:
     """The bytes that nodes relay. The same bytes are the same transaction, however often they are sent."""
 
     raw: bytes
+    id: str = field(init=False, repr=False, compare=False)
 
-    def __post_init__(self) -> None:
-        if not isinstance(self.raw, bytes):
+    def __init__(self, raw: bytes) -> None:
+        if not isinstance(raw, bytes):
             # Its owner may fill a buffer again.
-            object.__setattr__(self, "raw", bytes(memoryview(self.raw)))
-        if len(self.raw) > SIZE_MAX:
-            raise ValueError(f"the transaction has {len(self.raw)} bytes, and the limit is {SIZE_MAX}")
-        if len(self.raw) < HEADER.size or len(self.raw) < self._payload_at:
+            raw = bytes(memoryview(raw))
+        if (size := len(raw)) > SIZE_MAX:
+            raise too_long(size)
+        if size < HEADER_SIZE or size < HEADER_SIZE + ID_SIZE * raw[COUNT_AT]:
             raise ValueError("the transaction ends before its payload begins")
+        digest = hashlib.sha256(raw).digest()
+        if raw[0] == WITH_VOUCHER:
+            digest = digest[:16] + raw[-4:] + digest[20:]
+        fields = self.__dict__
+        fields["raw"], fields["id"] = raw, (raw[1:COUNT_AT] + digest).hex()
 
     @classmethod
     def wrap(cls, payload: bytes, parents: Sequence[str], now_ms: int) -> Transaction:
         """Stamps a payload with the time, or with its latest parent's stamp if that is later."""
-        if len(parents) > PARENTS_MAX or not all(map(ID_PATTERN.fullmatch, parents)):
-            raise ValueError(f"the parents must be a list of at most {PARENTS_MAX} IDs of 80 lower-case hex digits")
-        created_ms = max([now_ms, *(int(parent[:16], 16) for parent in parents)])
-        return cls(HEADER.pack(1, created_ms, len(parents)) + bytes.fromhex("".join(parents)) + payload)
-
-    @cached_property
-    def id(self) -> str:
-        digest = hashlib.sha256(self.raw).digest()
-        if self.raw[0] == WITH_VOUCHER:
-            digest = digest[:16] + self.raw[-4:] + digest[20:]
-        return (self.raw[1:9] + digest).hex()
+        contents, parents_ms = contents_of(payload, parents)
+        return cls(HEAD.pack(1, max(now_ms, parents_ms)) + contents)
 
     @property
     def created_ms(self) -> int:
-        return int.from_bytes(self.raw[1:9], "big")
+        created_ms: int = HEAD.unpack_from(self.raw)[1]
+        return created_ms
 
     @property
     def parents(self) -> list[str]:
-        return [self.raw[at : at + ID_SIZE].hex() for at in range(HEADER.size, self._payload_at, ID_SIZE)]
+        # That puts a blank behind each ID.
+        return self.raw[HEADER_SIZE : self._payload_at].hex(" ", ID_SIZE).split() if self.raw[COUNT_AT] else []
 
     @property
     def payload(self) -> bytes:
@@ -77,4 +77,30 @@ class Transaction:
 
     @property
     def _payload_at(self) -> int:
-        return HEADER.size + ID_SIZE * self.raw[HEADER.size - 1]
+        return HEADER_SIZE + ID_SIZE * self.raw[COUNT_AT]
+
+
+def contents_of(payload: bytes, parents: Sequence[str]) -> tuple[bytes, int]:
+    """All that follows the stamp, and the earliest stamp that the parents allow."""
+    if len(parents) == 0:
+        contents, parents_ms = b"\0" + payload, 0
+    else:
+        contents, parents_ms = named(parents) + payload, int(max(parents)[:16], 16)
+    if len(contents) > SIZE_MAX - COUNT_AT:
+        raise too_long(COUNT_AT + len(contents))
+    return contents, parents_ms
+
+
+def named(parents: Sequence[str]) -> bytes:
+    """Their number and their IDs. A pattern would take longer to check those."""
+    text = f"{len(parents):02x}{''.join(parents)}"
+    try:
+        if len(parents) <= PARENTS_MAX and set(map(len, parents)) == {2 * ID_SIZE} and (raw := bytes.fromhex(text)).hex() == text:
+            return raw
+    except ValueError:
+        pass
+    raise ValueError(f"the parents must be a list of at most {PARENTS_MAX} IDs of 80 lower-case hex digits")
+
+
+def too_long(size: int) -> ValueError:
+    return ValueError(f"the transaction has {size} bytes, and the limit is {SIZE_MAX}")

@@ -17,7 +17,7 @@ from .node import Json
 from .signer import Signer
 from .sponsor import REQUEST_BYTES_MAX, REQUEST_DRAFTS_MAX, Sponsor
 from .submitter import Submitter
-from .transaction import Transaction
+from .transaction import Transaction, contents_of
 
 REST_MIN, REST_MAX = 0.1, 2.0
 # A sponsor takes stamps up to 2 s ahead, and its clock may be put back a little between two requests.
@@ -58,7 +58,7 @@ class Order:
 
     @staticmethod
     def of(terms: bytes, parents: Sequence[str]) -> Order:
-        return Order(bytes(terms), parents, Transaction.wrap(terms, parents, 0).created_ms)
+        return Order(bytes(terms), parents, contents_of(terms, parents)[1])
 
     @property
     def transaction(self) -> Transaction:
