@@ -12,8 +12,10 @@ const BATCH_BYTES_MAX = 512 << 10;
 const [BATCHES_MIN, GAP_MAX_MS] = [4, 1000];
 /** After a stream that could not be opened. */
 const RETRY_AFTER_MS = 60_000;
-/** After one that has stalled, as some proxies have them do once a write blocks. It may also have been the node that was silent. */
+/** After one that has stalled, as some proxies have them do once a write blocks. */
 const RETRY_AFTER_A_STALL_MS = 6 * 3_600_000;
+/** If a short question then has no answer in this time, it was the node that was silent. */
+const SILENT_AFTER_MS = 3000;
 /** A stream answers each transaction as it comes, and not each batch. */
 const STREAM_TIMEOUT_MS = TIMEOUT_MS + uploadMs(SIZE_MAX);
 /** The batches under way on it. */
@@ -70,7 +72,7 @@ export class Uplink {
   }
 
   /** The same where one node is not enough, and so batches go from node to node. It notes who has accepted each. */
-  beginCopy<Item extends { transaction: Transaction; holders: Map<string, Holder> }>(
+  beginCopy<Item extends { transaction: Transaction; holders: ReadonlyMap<string, Holder> }>(
     node: Node,
     batch: Item[],
     tag: string,
@@ -80,7 +82,7 @@ export class Uplink {
       const verdicts = await this.send(node, batch, { tag, onName: (name) => names.push(name) });
       const accepted = verdicts.filter(([, { code }]) => code === "accepted");
       const holder = accepted.length > 0 && (await holderNamed(names[0] ?? null, node, asked));
-      if (holder) for (const [{ holders }] of accepted) holders.set(holder.key, holder);
+      if (holder) for (const [it] of accepted) it.holders = new Map(it.holders).set(holder.key, holder);
       return verdicts;
     };
   }
@@ -88,7 +90,11 @@ export class Uplink {
   /** An open stream keeps the program running, and keeps to one node behind an address. */
   hangUp(): void {
     if (this.#stream?.hasFailedToOpen) this.#dueAt.set(this.#last.node, performance.now() + RETRY_AFTER_MS);
-    if (this.#stream?.hasStalled) this.#dueAt.set(this.#last.node, performance.now() + RETRY_AFTER_A_STALL_MS);
+    if (this.#stream?.hasStalled) {
+      const { node } = this.#last;
+      this.#dueAt.set(node, performance.now() + RETRY_AFTER_A_STALL_MS);
+      node?.status(SILENT_AFTER_MS).catch((error) => NodeError.of(error).status || this.#dueAt.delete(node));
+    }
     this.#stream?.close();
     [this.#stream, this.#last, this.#window] = [undefined, { run: 0, at: 0 }, 1];
   }

@@ -36,9 +36,17 @@ export class Clock {
   #reading: Reading | undefined;
   #asking: Promise<Reading> | undefined;
 
-  async nowMs(nodes: readonly Node[], patienceMs: number): Promise<number> {
+  /** The time, unless a node has to be asked for it. */
+  get knownMs(): number | undefined {
     const reading = this.#reading;
-    if (reading?.stillCounts && performance.now() - reading.steady <= REFRESH_AFTER_MS) return reading.nowMs;
+    if (!reading || this.#asking) return undefined;
+    const ageMs = performance.now() - reading.steady;
+    const isFresh = ageMs <= REFRESH_AFTER_MS && Math.abs(Date.now() - reading.wall - ageMs) <= DRIFT_MAX_MS;
+    return isFresh ? reading.timeMs + ageMs : undefined;
+  }
+
+  async askedMs(nodes: readonly Node[], patienceMs: number): Promise<number> {
+    const reading = this.#reading;
     this.#asking ??= this.#keepAsking(nodes, reading?.stillCounts ? 0 : patienceMs).finally(() => {
       this.#asking = undefined;
     });
@@ -54,6 +62,11 @@ export class Clock {
   /** As a share of `max-clock-error`. */
   age(stampMs: number): number {
     return this.#reading ? (this.#reading.nowMs - stampMs) / this.#reading.errorMaxMs : 0;
+  }
+
+  /** The stamp that is now of that age. */
+  stampOfAge(age: number): number {
+    return this.#reading ? this.#reading.nowMs - age * this.#reading.errorMaxMs : 0;
   }
 
   hasExpired(stampMs: number): boolean {

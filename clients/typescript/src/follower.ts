@@ -5,7 +5,7 @@ import { NodeError, Rejected, Unavailable } from "./errors.js";
 import { DIGEST_TIMEOUT_MS, type Gap, type Node, type Query, TIMEOUT_MS } from "./node.js";
 import { Recent } from "./recent.js";
 import { Rotation } from "./rotation.js";
-import { type Bytes, concat, Transaction } from "./transaction.js";
+import { type Bytes, concat, identify, Transaction } from "./transaction.js";
 import { type NamedVoid, Void } from "./voids.js";
 
 const PATH = "/v1/admissions/page";
@@ -18,6 +18,7 @@ const CLOCK_RATE_MAX = 1.001;
 const BACKLOG_MIN = 500;
 const LISTING_REST_MS = 60_000;
 const LISTING_REST_AT_A_LIMIT_MS = 5000;
+const nodeBuffer = (globalThis as { Buffer?: { from(text: string, encoding: "base64"): Uint8Array } }).Buffer;
 
 export interface FollowerOptions {
   /** A saved cursor. */
@@ -269,15 +270,17 @@ export class Follower {
   }
 
   async #check(answer: Answer): Promise<CheckedAnswer> {
-    const bodies = new Map(
-      answer.admissions.filter(({ id }) => !this.#given.get(id)).map(({ id, body }) => [id, body]),
-    );
-    const fresh = Array.from(bodies, async ([id, body]) => {
-      const transaction = await Transaction.parse(fromBase64(body));
-      if (transaction.id === id) return transaction;
-      throw new NodeError(`${this.#nodes.current.url}: the bytes served as ${id} do not match it`);
-    });
-    return { ...answer, fresh: await Promise.all(fresh) };
+    const fresh = new Map<string, Transaction>();
+    const wanted = answer.admissions.filter(({ id }) => !this.#given.get(id));
+    const identified = wanted.map(({ body }) => identify(fromBase64(body)));
+    const transactions = identified[0] instanceof Promise ? await Promise.all(identified) : identified;
+    for (const [at, { id }] of wanted.entries()) {
+      const transaction = transactions[at] as Transaction;
+      if (transaction.id !== id)
+        throw new NodeError(`${this.#nodes.current.url}: the bytes served as ${id} do not match it`);
+      fresh.set(id, new Transaction(transaction.raw, id));
+    }
+    return { ...answer, fresh: [...fresh.values()] };
   }
 
   #take({ fresh, next, overdue = false, voids }: CheckedAnswer): Page {
@@ -348,6 +351,8 @@ function lack({ partial = false, behind = false }: Partial<Answer>): number {
 }
 
 function fromBase64(text: string): Bytes {
+  // That shares its memory with others, hence the copy.
+  if (nodeBuffer) return new Uint8Array(nodeBuffer.from(text, "base64"));
   const binary = atob(text);
   return new Uint8Array(binary.length).map((_, at) => binary.charCodeAt(at));
 }

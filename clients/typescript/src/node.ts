@@ -1,6 +1,6 @@
 import { sleep } from "./clock.js";
 import { NodeError } from "./errors.js";
-import { type Bytes, concat, type Transaction } from "./transaction.js";
+import { type Bytes, framed, type Transaction } from "./transaction.js";
 import type { NamedVoid } from "./voids.js";
 
 export const BATCH_MAX = 1000;
@@ -145,7 +145,7 @@ export class Node {
     { untilRelayed = false, tag = "", onName }: Terms = {},
   ): Promise<Verdict[]> {
     const query = { wait_for_parents: false, until: untilRelayed ? "relayed" : undefined };
-    const request = { query, body: framed(batch), tag, onName };
+    const request = { query, body: framed(batch.map((it) => it.raw)), tag, onName };
     return (await this.request<{ results: Verdict[] }>("/v1/batches", "results", request)).results;
   }
 
@@ -228,10 +228,6 @@ export class Node {
     const retryAfterMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
     return new NodeError(`${this.url}: ${response.status} ${detail}`, response.status, retryAfterMs);
   }
-}
-
-export function framed(batch: readonly Transaction[]): Bytes {
-  return concat(batch.flatMap(({ raw }) => [Uint8Array.of(0, raw.length >> 16, raw.length >> 8, raw.length), raw]));
 }
 
 export function uploadMs(size: number): number {

@@ -28,10 +28,58 @@ export interface Setback {
   retryAfterMs?: number;
 }
 
+/** Its `result` is a member of its own, so that a copy has it too. */
+class Handle implements Submission {
+  static readonly #RESULT = {
+    enumerable: true,
+    get(this: Handle) {
+      return this.#heed();
+    },
+  };
+
+  id: string;
+  declare readonly result: Promise<string>;
+  #result: Promise<string> | undefined;
+  #settle: ((outcome: string | Promise<string>) => void) | undefined;
+  #outcome: string | Error | undefined;
+
+  constructor(public transaction: Transaction) {
+    this.id = transaction.id;
+    Object.defineProperty(this, "result", Handle.#RESULT);
+  }
+
+  static finish(handle: Handle, error?: Error): void {
+    if (error && !handle.#result) nameAtExit(handle.id, error);
+    handle.#outcome = error ?? handle.id;
+    handle.#tell();
+  }
+
+  #heed(): Promise<string> {
+    if (!this.#result) {
+      this.#result = new Promise((settle) => {
+        this.#settle = settle;
+      });
+      if (typeof this.#outcome === "object") spareAtExit(this.id);
+      this.#tell();
+    }
+    return this.#result;
+  }
+
+  #tell(): void {
+    const outcome = this.#outcome;
+    if (!outcome || !this.#result) return;
+    // A caller may take many results before it waits for any, and a failure must not end its process meanwhile.
+    if (typeof outcome === "object") this.#result.catch(() => {});
+    this.#settle?.(typeof outcome === "object" ? Promise.reject(outcome) : outcome);
+  }
+}
+
+const [NO_HOLDERS, NO_OBSTACLES] = [new Map<string, Holder>(), new Map<Node, Setback["obstacle"]>()];
+
+/** Nearly all get through at their first try, so each has maps of its own only once they have entries. */
 export class Pending {
-  readonly submission: Submission;
+  readonly submission: Handle;
   readonly parents: string[];
-  finish: (error?: Error) => void = () => {};
   /** Whether a wallet has just had it endorsed, and would sign again. */
   isFresh = false;
   /** Whether a node may have got it, and not only turned it away at a limit, or for the stamp of a fresh one. */
@@ -45,12 +93,12 @@ export class Pending {
   dueAt = 0;
   restamps = 0;
   /** By their keys, if one is not enough. */
-  readonly holders = new Map<string, Holder>();
+  holders: ReadonlyMap<string, Holder> = NO_HOLDERS;
   #tries = 0;
   /** The rests grow only with the tries since. */
   #triesUntilALimit = 0;
   #refusals = 0;
-  readonly #lastObstacles = new Map<Node, Setback["obstacle"]>();
+  #lastObstacles: ReadonlyMap<Node, Setback["obstacle"]> = NO_OBSTACLES;
 
   constructor(
     public transaction: Transaction,
@@ -58,37 +106,22 @@ export class Pending {
     /** Any other may have been sent before, so a refused request does not show that it will not spread. */
     public isNew: boolean,
   ) {
-    const { id } = transaction;
-    const currentId = () => this.transaction.id;
-    let isHeeded = false;
-    const result = new Promise<string>((resolve, reject) => {
-      this.finish = (error) => {
-        if (error instanceof Unconfirmed || error instanceof Voided)
-          Object.defineProperty(error, "transaction", { value: this.transaction });
-        if (error && !isHeeded) nameAtExit(this.transaction.id, error);
-        noteFinished(this);
-        return error ? reject(error) : resolve(this.transaction.id);
-      };
-    });
-    noteUnderWay(this);
-    // A caller may submit many before it looks at any result, and a failure must not end its process meanwhile.
-    result.catch(() => {});
+    this.submission = new Handle(transaction);
     this.parents = transaction.parents;
-    this.submission = {
-      id,
-      transaction,
-      get result() {
-        isHeeded = true;
-        spareAtExit(currentId());
-        return result;
-      },
-    };
+    noteUnderWay(this);
+  }
+
+  finish(error?: Error): void {
+    if (error instanceof Unconfirmed || error instanceof Voided)
+      Object.defineProperty(error, "transaction", { value: this.transaction });
+    Handle.finish(this.submission, error);
+    noteFinished(this);
   }
 
   restamp(transaction: Transaction): void {
     noteFinished(this);
     this.transaction = transaction;
-    this.holders.clear();
+    this.holders = NO_HOLDERS;
     Object.assign(this.submission, { id: transaction.id, transaction });
     noteUnderWay(this);
   }
@@ -118,7 +151,7 @@ export class Pending {
     if (obstacle === "refused") this.#refusals++;
     this.wasAccepted ||= obstacle === "unrelayed";
     this.seemedTooOld ||= obstacle === "too old";
-    this.#lastObstacles.set(node, obstacle);
+    this.#lastObstacles = new Map(this.#lastObstacles).set(node, obstacle);
     if (this.isLimited) this.#triesUntilALimit = this.#tries;
     const rounds = Math.floor((this.#tries - this.#triesUntilALimit) / nodes);
     const isRefused = this.#refusals === this.#tries;

@@ -15,27 +15,37 @@ export class Room {
   #count = 0;
   #bytes = 0;
   #lastTurn: Promise<void> = Promise.resolve();
+  #waiting = 0;
   #wake: () => void = () => {};
 
-  take(bytes: number, { forANewStamp }: { forANewStamp: boolean }): Promise<void> {
+  /** Returns what to wait for, unless it has room at once. */
+  take(bytes: number, { forANewStamp }: { forANewStamp: boolean }): Promise<void> | undefined {
+    if (this.#waiting === 0 && this.#takeIfLeft(bytes, forANewStamp)) return undefined;
+    this.#waiting++;
     this.#lastTurn = this.#lastTurn.then(async () => {
-      while (this.#count >= (forANewStamp ? this.#countMax : COUNT_MAX) || this.#bytes >= BYTES_MAX) {
+      while (!this.#takeIfLeft(bytes, forANewStamp)) {
         await new Promise<void>((wake) => {
           this.#wake = wake;
         });
       }
-      this.#count++;
-      this.#bytes += bytes;
+      this.#waiting--;
     });
     return this.#lastTurn;
+  }
+
+  #takeIfLeft(bytes: number, forANewStamp: boolean): boolean {
+    if (this.#count >= (forANewStamp ? this.#countMax : COUNT_MAX) || this.#bytes >= BYTES_MAX) return false;
+    this.#count++;
+    this.#bytes += bytes;
+    return true;
   }
 
   noteOutdated(): void {
     this.#countMax = COUNT_MIN;
   }
 
-  noteServed(age: number): void {
-    if (age < AGE_PROMPT && this.#countMax < COUNT_MAX) this.#countMax++;
+  noteServed(age: () => number): void {
+    if (this.#countMax < COUNT_MAX && age() < AGE_PROMPT) this.#countMax++;
   }
 
   giveBack(bytes: number): void {

@@ -1,6 +1,6 @@
 import { NodeError } from "./errors.js";
 import { Node } from "./node.js";
-import { type Bytes, concat, fromHex, hex, TAIL_SIZE, Transaction } from "./transaction.js";
+import { type Bytes, concat, framed, fromHex, hex, identify, TAIL_SIZE, type Transaction } from "./transaction.js";
 
 export const [REQUEST_BYTES_MAX, REQUEST_DRAFTS_MAX] = [128 << 10, 1000];
 const TIMEOUT_MS = 5000;
@@ -45,7 +45,7 @@ export class Sponsor {
 
   /** Up to 128 KiB of them. With a token they may be any payers'. Otherwise `sign` is given the request's body. */
   async endorse(drafts: readonly Uint8Array[], sign?: (body: Bytes) => Promise<Uint8Array>): Promise<Endorsements> {
-    const body = concat(drafts.flatMap((it) => [Uint8Array.of(0, it.length >> 16, it.length >> 8, it.length), it]));
+    const body = framed(drafts);
     const query = { signature: sign && !this.#hasToken ? hex(await sign(body)) : undefined };
     type Answer = { time_ms: number; results: (Denial & { tail?: string })[] };
     const answer = await this.#server.request<Answer>("/v1/endorsements", "results", {
@@ -58,7 +58,7 @@ export class Sponsor {
       if (result?.code && result.code !== "endorsed") return result;
       if (result?.tail?.length !== 2 * TAIL_SIZE || /[^0-9a-f]/.test(result.tail))
         throw new NodeError(`${this.url}: the answer is not a sponsor's`);
-      return Transaction.parse(concat([draft, fromHex(result.tail)]));
+      return identify(concat([draft, fromHex(result.tail)]));
     };
     return { timeMs: answer.time_ms, results: await Promise.all(drafts.map(join)) };
   }

@@ -2,7 +2,7 @@
 
 import { sleep } from "./clock.js";
 import { Recent } from "./recent.js";
-import { type Bytes, Transaction } from "./transaction.js";
+import { type Bytes, identify, setStamp, stampIn, type Transaction } from "./transaction.js";
 
 const REMEMBERED_MAX = 200_000;
 /** Beyond this lead over the clock, each takes its millisecond. */
@@ -20,23 +20,32 @@ export class Stamps {
   /** What that was when stamps may last have been forgotten. New ones lie beyond it. */
   #floors = new Map<number, number>();
   #count = 0;
-  #turn: Promise<unknown> = Promise.resolve();
+  /** While payments are taking their milliseconds. Others wait behind those. */
+  #turn: Promise<unknown> | undefined;
 
-  /** The draft's own stamp is the earliest that its parents allow. */
-  async stamp(draft: Bytes, nowMs: number): Promise<Transaction> {
-    const [view, hash, calledAt] = [new DataView(draft.buffer), hashOf(draft.subarray(9)), performance.now()];
-    this.#turn = this.#turn.then(() => {
-      const [timeMs, parentsMs] = [Math.floor(nowMs + performance.now() - calledAt), Number(view.getBigUint64(1))];
-      const earliestMs = Math.max(timeMs, parentsMs);
-      const leadMs = leadBeyond(this.#lastMs.get(hash), earliestMs);
-      const stampMs = earliestMs + Math.max(leadMs, leadBeyond(this.#floors.get(parentsMs), earliestMs));
-      this.#lastMs.set(hash, stampMs);
-      this.#noteLead(parentsMs, stampMs, timeMs);
-      view.setBigUint64(1, BigInt(stampMs));
-      return leadMs > LEAD_MAX_MS ? sleep(1) : undefined;
+  /** The draft's own stamp is the earliest that its parents allow. It becomes the transaction's bytes. */
+  stamp(draft: Bytes, nowMs: number): Transaction | Promise<Transaction> {
+    const calledAt = this.#turn ? performance.now() : 0;
+    const rest = this.#turn?.then(() => this.#setStamp(draft, nowMs + performance.now() - calledAt));
+    const turn = rest ?? this.#setStamp(draft, nowMs);
+    if (!turn) return identify(draft);
+    this.#turn = turn;
+    return turn.then(() => {
+      if (this.#turn === turn) this.#turn = undefined;
+      return identify(draft);
     });
-    await this.#turn;
-    return Transaction.parse(draft);
+  }
+
+  /** Returns its millisecond, if it has to take that. */
+  #setStamp(draft: Bytes, nowMs: number): Promise<void> | undefined {
+    const [hash, timeMs, parentsMs] = [hashOfContents(draft), Math.floor(nowMs), stampIn(draft)];
+    const earliestMs = Math.max(timeMs, parentsMs);
+    const leadMs = leadBeyond(this.#lastMs.get(hash), earliestMs);
+    const stampMs = earliestMs + Math.max(leadMs, leadBeyond(this.#floors.get(parentsMs), earliestMs));
+    this.#lastMs.set(hash, stampMs);
+    this.#noteLead(parentsMs, stampMs, timeMs);
+    setStamp(draft, stampMs);
+    return leadMs > LEAD_MAX_MS ? sleep(1) : undefined;
   }
 
   #noteLead(parentsMs: number, stampMs: number, nowMs: number): void {
@@ -53,9 +62,9 @@ function leadBeyond(lastMs: number | undefined, earliestMs: number): number {
   return leadMs > 0 && leadMs < CLOCK_ERROR_MAX_MS ? leadMs : 0;
 }
 
-/** FNV-1a. */
-function hashOf(bytes: Uint8Array): number {
+/** FNV-1a of all that follows the stamp. */
+function hashOfContents(bytes: Uint8Array): number {
   let hash = 0x811c9dc5;
-  for (let at = 0; at < bytes.length; at++) hash = Math.imul(hash ^ (bytes[at] ?? 0), 0x01000193);
+  for (let at = 9; at < bytes.length; at++) hash = Math.imul(hash ^ (bytes[at] ?? 0), 0x01000193);
   return hash;
 }

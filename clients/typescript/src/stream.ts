@@ -1,8 +1,8 @@
 /** One request that carries batch after batch, in order, with none waiting for the answers to another. */
 
 import { NodeError } from "./errors.js";
-import { framed, type Node, type Verdict } from "./node.js";
-import type { Bytes, Transaction } from "./transaction.js";
+import type { Node, Verdict } from "./node.js";
+import { type Bytes, framed, type Transaction } from "./transaction.js";
 
 const OPEN_TIMEOUT_MS = 5000;
 /** The longest honest line names 64 parents. */
@@ -53,7 +53,7 @@ export class Stream {
   send(batch: readonly Transaction[], timeoutMs: number): () => Promise<Verdict[]> {
     const indices = batch.map(() => this.#count++);
     try {
-      this.#writer?.enqueue(framed(batch));
+      this.#writer?.enqueue(framed(batch.map((it) => it.raw)));
     } catch (error) {
       this.#fail(error);
     }

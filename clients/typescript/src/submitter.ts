@@ -17,7 +17,7 @@ import { Recent } from "./recent.js";
 import { AGE_MAX, Room } from "./room.js";
 import { Rotation } from "./rotation.js";
 import { Stamps } from "./stamps.js";
-import { type Bytes, envelope, Transaction } from "./transaction.js";
+import { type Bytes, envelope, stampIn, Transaction } from "./transaction.js";
 
 const DEAD_ENDS_MAX = 100_000;
 /** While one node takes payments, another has only so long to show that it is there. */
@@ -106,8 +106,10 @@ export class Submitter {
   }
 
   /** The draft is a copy, made before anything is awaited, since the caller may fill its buffer again. */
-  async #stamp(draft: Bytes): Promise<Transaction> {
-    return this.#stamps.stamp(draft, await this.#clock.nowMs(this.#nodes.all, this.#patienceMs));
+  #stamp(draft: Bytes): Transaction | Promise<Transaction> {
+    const nowMs = this.#clock.knownMs;
+    if (nowMs !== undefined) return this.#stamps.stamp(draft, nowMs);
+    return this.#clock.askedMs(this.#nodes.all, this.#patienceMs).then((it) => this.#stamps.stamp(draft, it));
   }
 
   /** It may have been sent before, so it is `Rejected` only if it is invalid, or a parent was rejected. */
@@ -223,12 +225,13 @@ export class Submitter {
 
   /** Ends the others. They would use up a customer's allowance, while those behind them grew too old in turn. */
   *#worthSending(): Generator<Pending> {
+    const oldestMs = this.#clock.stampOfAge(AGE_MAX);
     for (const pending of this.#due()) {
       const parent = pending.parents.find((id) => this.#deadEnds.get(id));
       const ParentsEnd = parent && this.#deadEnds.get(parent);
       if (ParentsEnd) {
         this.#endUnspread(pending, ParentsEnd, `its parent ${parent} was ${ParentsEnd.name.toLowerCase()}`);
-      } else if (pending.isNew && !pending.wasJudged && this.#clock.age(pending.transaction.createdMs) > AGE_MAX) {
+      } else if (pending.isNew && !pending.wasJudged && stampIn(pending.transaction.raw) < oldestMs) {
         this.#room.noteOutdated();
         this.#endUnspread(
           pending,
@@ -409,7 +412,7 @@ export class Submitter {
       if (isStored && relayed && this.#areConfirmed(pending.parents)) {
         if (isFirst) this.#renewPatienceBehind(pending);
         isFirst = false;
-        this.#room.noteServed(this.#clock.age(pending.transaction.createdMs));
+        this.#room.noteServed(() => this.#clock.age(pending.transaction.createdMs));
         this.#finish(pending);
       } else if (code === "invalid" && !pending.wasAccepted) {
         this.#endUnspread(pending, Rejected, detail);
