@@ -1,8 +1,9 @@
 //! The stream of what a node admits.
 
+use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use bytes::{Buf, Bytes, BytesMut};
 use compact_str::CompactString;
-use data_encoding::{BASE64, HEXLOWER};
+use data_encoding::HEXLOWER;
 use http_body_util::BodyExt;
 use hyper::Response;
 use hyper::body::Incoming;

@@ -2,7 +2,6 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use serde_json::json;
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, BufWriter, ErrorKind, Write};
@@ -111,7 +110,7 @@ fn print(data_dir: &Path, form: &OutputFlags) -> Result<Vec<(LetterFile, Reading
             // A crash can have had one filed twice.
             for transaction in transactions.iter().filter(|it| printed.insert(*it.id())) {
                 match form.format.is_some() || form.whole || form.json {
-                    true => form.write(&mut output, transaction, || json!({}))?,
+                    true => form.write(&mut output, transaction, None)?,
                     false => writeln!(output, "{}", transaction.id())?,
                 }
             }

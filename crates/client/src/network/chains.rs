@@ -29,7 +29,7 @@ const FIRST_TRY_BYTES: usize = 8 << 10;
 /// What nodes have lately accepted.
 #[derive(Debug, Default)]
 pub(super) struct Accepted {
-    by_id: HashMap<TransactionId, Transaction>,
+    by_id: foldhash::HashMap<TransactionId, Transaction>,
     in_order: VecDeque<(Instant, TransactionId)>,
     bytes: usize,
 }

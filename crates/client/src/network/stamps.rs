@@ -3,8 +3,9 @@
 //! A node that has met no peer cannot know that its clock is wrong, and would accept by it what no other node will take.
 //! So a node's time is believed, for a stamp or for finding one too old, only if it is [confirmed](crate::clock).
 
-use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
+use foldhash::HashMap;
+use foldhash::quality::RandomState;
+use std::hash::BuildHasher;
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 use tokio::time::sleep;
@@ -45,7 +46,8 @@ impl Stamps {
     /// With whether it has to take its millisecond.
     fn next(&mut self, now_ms: u64, parents: &[TransactionId], payload: &[u8]) -> (u64, bool) {
         if self.young.len() >= REMEMBERED_MIN {
-            self.old = std::mem::take(&mut self.young);
+            std::mem::swap(&mut self.young, &mut self.old);
+            self.young.clear();
             self.ahead.retain(|_, stamp_ms| *stamp_ms >= now_ms);
             self.floors = self.ahead.clone();
         }

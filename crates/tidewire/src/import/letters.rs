@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
@@ -152,6 +152,6 @@ impl Copy {
     fn add(&mut self, letter: &Transaction) -> Result<()> {
         let is_new = self.added.insert(*letter.id()) && !self.earlier.contains(letter.id());
         let form = OutputFlags { format: None, whole: false, json: true };
-        if is_new { form.write(&mut self.output, letter, || json!({})) } else { Ok(()) }
+        if is_new { form.write(&mut self.output, letter, None) } else { Ok(()) }
     }
 }

@@ -1,11 +1,10 @@
 //! The ways in which bytes go through a pipe.
 
 use anyhow::{Context, Result};
+use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use clap::{Args, ValueEnum};
-use data_encoding::{BASE64, HEXLOWER_PERMISSIVE};
-use serde_json::{Value, json};
 use std::io::{self, Write};
-use tidewire_client::{Signed, Transaction};
+use tidewire_client::{Position, Signed, Transaction};
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum Format {
@@ -24,10 +23,8 @@ impl Format {
         let text = line.trim_ascii();
         match self {
             Self::Binary | Self::Lines => Ok(line),
-            Self::Hex => {
-                HEXLOWER_PERMISSIVE.decode(text.strip_prefix(b"0x").unwrap_or(text)).context("that is not hex")
-            }
-            Self::Base64 => BASE64.decode(text).context("that is not base64"),
+            Self::Hex => const_hex::decode(text).context("that is not hex"),
+            Self::Base64 => data_encoding::BASE64.decode(text).context("that is not base64"),
         }
     }
 }
@@ -46,6 +43,13 @@ pub struct OutputFlags {
     pub json: bool,
 }
 
+/// What a follower knows of a transaction beside its bytes.
+pub struct Sighting<'a> {
+    pub admitted_at_ms: u64,
+    pub position: &'a Position,
+    pub is_void: bool,
+}
+
 impl OutputFlags {
     /// Whether it has no place among lines of terms. That is a revocation.
     pub fn passes_over(&self, transaction: &Transaction) -> bool {
@@ -53,21 +57,12 @@ impl OutputFlags {
         has_no_terms && self.format == Some(Format::Lines) && !self.whole
     }
 
-    /// Writes the transaction. As JSON, it joins the members of `details`.
-    pub fn write(&self, output: &mut impl Write, transaction: &Transaction, details: impl Fn() -> Value) -> Result<()> {
-        let (id, payload, signed) = (transaction.id(), transaction.payload(), Signed::of(transaction));
+    /// Only JSON has the sighting.
+    pub fn write(&self, output: &mut impl Write, transaction: &Transaction, sighting: Option<Sighting>) -> Result<()> {
         if self.json {
-            let mut details = details();
-            details["id"] = json!(id.to_string());
-            details["created_ms"] = json!(id.created_ms);
-            details["parents"] = transaction.parents().map(|parent| parent.to_string()).collect();
-            details["payload"] = json!(BASE64.encode(payload));
-            if let Some(Signed { payer, terms }) = signed {
-                details["payer"] = json!(HEXLOWER_PERMISSIVE.encode(payer));
-                details["terms"] = json!(BASE64.encode(terms));
-            }
-            return Ok(writeln!(output, "{details}")?);
+            return Ok(write_json(output, transaction, sighting)?);
         }
+        let (payload, signed) = (transaction.payload(), Signed::of(transaction));
         let bytes = if self.whole { transaction.bytes() } else { signed.map_or(payload, |it| it.terms) };
         let written: io::Result<()> = match self.format.unwrap_or(Format::Binary) {
             Format::Binary => output.write_all(bytes),
@@ -76,11 +71,37 @@ impl OutputFlags {
                 writeln!(output, "{}", as_line(bytes.strip_suffix(b"\n").unwrap_or(bytes)))
             }
             Format::Lines => writeln!(output, "{}", as_line(bytes)),
-            Format::Hex => writeln!(output, "{}", HEXLOWER_PERMISSIVE.encode(bytes)),
+            Format::Hex => writeln!(output, "{}", const_hex::encode(bytes)),
             Format::Base64 => writeln!(output, "{}", BASE64.encode(bytes)),
         };
         Ok(written?)
     }
+}
+
+/// Only the position can have anything that needs an escape. To build a `Value` would take twice the time of all the rest.
+fn write_json(output: &mut impl Write, transaction: &Transaction, sighting: Option<Sighting>) -> io::Result<()> {
+    let (id, signed) = (transaction.id(), Signed::of(transaction));
+    output.write_all(b"{")?;
+    if let Some(Sighting { admitted_at_ms, .. }) = sighting {
+        write!(output, r#""admitted_at_ms":{admitted_at_ms},"#)?;
+    }
+    write!(output, r#""created_ms":{},"id":"{id}","parents":["#, id.created_ms)?;
+    for (at, parent) in transaction.parents().enumerate() {
+        write!(output, r#"{}"{parent}""#, if at == 0 { "" } else { "," })?;
+    }
+    output.write_all(b"]")?;
+    if let Some(Signed { payer, .. }) = signed {
+        write!(output, r#","payer":"{}""#, const_hex::encode(payer))?;
+    }
+    write!(output, r#","payload":"{}""#, BASE64.encode(transaction.payload()))?;
+    if let Some(Sighting { position, .. }) = sighting {
+        output.write_all(br#","position":"#)?;
+        serde_json::to_writer(&mut *output, &format_args!("{position}"))?;
+    }
+    if let Some(Signed { terms, .. }) = signed {
+        write!(output, r#","terms":"{}""#, BASE64.encode(terms))?;
+    }
+    output.write_all(if sighting.is_some_and(|it| it.is_void) { b",\"void\":true}\n" } else { b"}\n" })
 }
 
 /// Anyone can submit anything, and a payload must neither pass for two lines nor steer a terminal.

@@ -3,7 +3,6 @@
 use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
 use data_encoding::HEXLOWER_PERMISSIVE;
-use serde_json::json;
 use std::io::{self, BufWriter, Write};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
@@ -14,7 +13,7 @@ use tidewire_client::{Arrival, FollowOptions, Follower, Position, Shard, Start};
 use tokio::io::Interest;
 use tokio::net::unix::pipe;
 
-use super::format::OutputFlags;
+use super::format::{OutputFlags, Sighting};
 use super::{NetworkFlags, Outcome, lines};
 
 #[derive(Args)]
@@ -79,6 +78,7 @@ fn watch(flags: Flags) -> Result<Outcome> {
         writeln!(io::stdout(), "{}", runtime.block_on(network.position_now(&options))?)?;
         return Ok(Outcome::Done);
     }
+    crate::allocate_for_many_threads();
     let follower = network.follow(options);
     runtime.block_on(async {
         tokio::select! {
@@ -128,20 +128,15 @@ fn parse_time(text: &str) -> Result<SystemTime> {
 }
 
 async fn print(mut follower: Follower, flags: &OutputFlags) -> Result<()> {
-    let mut output = BufWriter::new(io::stdout().lock());
+    let mut output = BufWriter::with_capacity(1 << 16, io::stdout().lock());
     while let Some(arrivals) = follower.next().await? {
         let voids = follower.voids();
         for Arrival { id, admitted_at_ms, transaction, position } in arrivals {
-            let details = || {
-                let mut details = json!({"admitted_at_ms": admitted_at_ms, "position": position.to_string()});
-                if voids.iter().any(|void| void.covers(&id)) {
-                    details["void"] = json!(true);
-                }
-                details
-            };
+            let sighting =
+                Sighting { admitted_at_ms, position: &position, is_void: voids.iter().any(|it| it.covers(&id)) };
             match transaction {
                 Some(transaction) if flags.passes_over(&transaction) => {}
-                Some(transaction) => flags.write(&mut output, &transaction, details)?,
+                Some(transaction) => flags.write(&mut output, &transaction, Some(sighting))?,
                 None => writeln!(output, "{id}")?,
             }
         }

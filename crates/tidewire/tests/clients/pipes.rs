@@ -62,6 +62,16 @@ fn a_closed_pipe_ends_reading_calmly_and_submitting_loudly() {
 }
 
 #[test]
+fn get_keeps_its_order_among_ids_that_are_not_held_and_waits_for_no_next_line() {
+    let script = r#"seq 300 | tidewire submit -f lines > ids
+        sed -E '0~40 { p; s/.{8}$/00000000/ }; 150a nonsense' ids | tidewire get -f lines > got 2> errors || true
+        seq 300 | cmp - got; grep -c 'is not held' errors
+        coproc tidewire get -f lines
+        for id in $(head -3 ids); do echo $id >&${COPROC[1]}; read line <&${COPROC[0]}; echo $line; done"#;
+    assert_eq!(succeed(&Node::start(""), script), "7\n1\n2\n3\n");
+}
+
+#[test]
 fn an_answer_does_not_wait_for_the_next_line() {
     let script =
         "coproc tidewire submit -f lines; echo payment >&${COPROC[1]}; read id <&${COPROC[0]}; tidewire get $id";
