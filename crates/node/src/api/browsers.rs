@@ -8,7 +8,7 @@
 //!   so the page may read the answers, and its reads carry no `Origin`. But `Host` still has the page's name.
 
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use std::net::{IpAddr, Ipv4Addr};
@@ -34,8 +34,8 @@ pub(super) async fn refuse(
 }
 
 /// Whether a stranger could own this host's name. Nobody can register an IP address, one label, or part of `localhost`.
-pub(super) fn is_public_name(host: &HeaderValue) -> bool {
-    let host = String::from_utf8_lossy(host.as_bytes());
+pub(super) fn is_public_name(host: impl AsRef<[u8]>) -> bool {
+    let host = String::from_utf8_lossy(host.as_ref());
     // Of an IPv6 address this leaves the bracket and the first group, which have no dot.
     let name = host.split_once(':').map_or(&*host, |(name, _port)| name);
     name.contains('.') && !name.ends_with(".localhost") && name.parse::<Ipv4Addr>().is_err()

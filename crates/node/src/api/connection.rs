@@ -1,54 +1,58 @@
 //! One client's connection, from its first byte to its end.
 //!
+//! - Between requests it has no buffer. [Plain](plain) submissions need none, and hyper has it only while others are under way.
 //! - Requests take turns with those of other connections, however many a client sends at once.
 //! - A client that has closed its side may be gone, or may be waiting for its answer. Nothing tells the two apart until
 //!   something is written. So it is still served, but has no claim to a seat, and [not for long](super::patience).
 //! - An answer that only the close delimits, as a stream over HTTP/1.0, ends in a reset unless it is whole.
 
+mod borrowed;
+mod idleness;
+mod plain;
+
 use axum::Router;
 use axum::body::{Body, HttpBody};
-use axum::http::{HeaderValue, Method, Request, Version, header};
+use axum::http::{HeaderMap, HeaderValue, Method, Request, Version, header};
 use axum::response::Response;
-use bytes::BufMut;
+use bytes::Bytes;
 use futures_util::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::net::{Shutdown, SocketAddr};
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
+use std::task::{Poll, ready};
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::customer::Customer;
-use super::parting::Exchange;
+use super::parting::{Exchange, size_of_request};
 use super::patience::HalfClosed;
-use super::submit::{BATCHES, Options, Submitter};
+use super::submit::{Options, Submitter};
 use super::threads::{self, Place};
 use super::token::{is_open, scope_of};
-use super::{Api, Scope, stream, unparsed};
-use crate::limiter::{Client, Purpose};
+use super::{Api, Scope, stream};
+use crate::limiter::{Client, Purpose, Reservation};
 use crate::socket;
+use borrowed::Borrowed;
+use idleness::{IDLE_TIMEOUT, Idleness};
+use plain::Plain;
 
-/// How long a connection may sit between requests. Longer than clients' pools keep one, so that they hang up first.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Limits a request's head, and each read of its body.
 const BUFFER_SIZE: usize = 16 << 10;
-/// A read in a crowd. Hyper doubles a buffer that a read has filled, and keeps it for as long as the connection lasts.
-const READ_IN_A_CROWD_MAX: usize = 2 << 10;
 /// How long the unread rest of a refused request is swallowed, and a submitter may then acknowledge none of its answers.
 const LINGER: Duration = Duration::from_secs(2);
 /// After the last call, how long a request or its rest may take to come.
@@ -59,8 +63,6 @@ const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const RESPONSE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A waiter that sends so much behind its request may fill the kernel's buffer, and then no close could arrive.
 const UNREAD_MAX: usize = 4 << 10;
-/// Hyper parses all the blank lines before a request again whenever another comes, so a stranger may send only a few.
-const BLANK_READS_MAX: usize = 8;
 
 struct Connection<'a> {
     api: &'a Api,
@@ -72,6 +74,11 @@ struct Connection<'a> {
     routes: TowerToHyperService<Router>,
     is_half_closed: watch::Sender<bool>,
     exchange: Mutex<Exchange>,
+    idleness: Idleness,
+    /// Whether a stop has found it quiet, so that it takes no further request.
+    is_ending: AtomicBool,
+    /// Whether hyper has written nothing since it last had all sent.
+    is_flushed: AtomicBool,
     /// The customer among whose open reads its last request counts.
     reader: Mutex<Option<Arc<Customer>>>,
     has_asked: AtomicBool,
@@ -88,6 +95,27 @@ struct Connection<'a> {
     last_word: Mutex<Option<Vec<u8>>>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    Whole,
+    /// Whatever went wrong is the client's business, and it has been told if it could be.
+    Broken,
+    Reset,
+}
+
+/// What comes of a connection after an exchange.
+type Next = ControlFlow<Ending>;
+
+/// Whom a request is from.
+struct Caller {
+    customer: Option<Arc<Customer>>,
+    /// Whether the node asks for one.
+    has_token: bool,
+    /// Anyone could have sent it, even to a node that asks for a token.
+    is_stranger: bool,
+    submits: bool,
+}
+
 /// A connection that has just been accepted, and how many were before it.
 pub(super) type Newcomer = (TcpStream, SocketAddr, usize);
 
@@ -96,7 +124,7 @@ pub(super) async fn converse(api: Arc<Api>, (stream, from, number): Newcomer, cl
     // A waiter's machine may vanish, and nothing else would tell. Some sandboxes lack the option.
     let _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT));
     let (is_half_closed, has_asked, has_waited, is_known, ends_by_close) = Default::default();
-    let (submits, is_stream, last_word) = Default::default();
+    let (submits, is_stream, last_word, is_ending, is_flushed) = Default::default();
     let connection = Connection {
         api: &api,
         number,
@@ -106,6 +134,9 @@ pub(super) async fn converse(api: Arc<Api>, (stream, from, number): Newcomer, cl
         routes: TowerToHyperService::new(routes),
         is_half_closed,
         exchange: Mutex::new(Exchange::begin()),
+        idleness: Idleness::from_now(),
+        is_ending,
+        is_flushed,
         reader: Mutex::default(),
         has_asked,
         has_waited,
@@ -115,10 +146,12 @@ pub(super) async fn converse(api: Arc<Api>, (stream, from, number): Newcomer, cl
         is_stream,
         last_word,
     };
-    let Some(is_whole) = connection.serve_until_reset().await else { return };
+    let ending = connection.serve().await;
     let stream = connection.stream();
     let socket = SockRef::from(&*stream);
-    if connection.ends_by_close.into_inner() && !(is_whole && socket.set_linger(None).is_ok()) {
+    if ending == Ending::Reset
+        || connection.ends_by_close.into_inner() && !(ending == Ending::Whole && socket.set_linger(None).is_ok())
+    {
         return;
     }
     if let Some(answer) = connection.last_word.into_inner() {
@@ -178,19 +211,73 @@ impl Connection<'_> {
         self.stream.lock().0.clone()
     }
 
-    /// Returns whether all went well. Whatever went wrong is the client's business, and hyper has told it if it could.
-    async fn serve_until_reset(&self) -> Option<bool> {
-        let mut serving = pin!(self.serve());
+    async fn serve(&self) -> Ending {
+        let mut serving = pin!(self.serve_requests());
+        // In there it is polled only when it is woken. Each poll takes a lock that all connections share.
+        let mut end = FuturesUnordered::from_iter([async {
+            tokio::select! {
+                () = self.idleness.timeout() => Break(Ending::Broken),
+                () = self.quiet_after_last_call() => Continue(()),
+            }
+        }]);
+        tokio::select! {
+            biased;
+            ending = &mut serving => return ending,
+            next = end.next() => if let Some(Break(ending)) = next { return ending },
+        }
+        self.is_ending.store(true, Relaxed);
+        self.while_answers_leave(serving).await
+    }
+
+    /// Each exchange is boxed, so that a connection takes little room between them.
+    async fn serve_requests(&self) -> Ending {
+        let mut socket = Borrowed::of(self);
+        loop {
+            let plain = match socket.unread.is_empty() {
+                true => self.await_request(&mut socket).await,
+                false => Continue(None),
+            };
+            let next = match plain {
+                Continue(Some(plain)) => Box::pin(self.serve_plainly(&mut socket, plain)).await,
+                Continue(None) => Box::pin(self.serve_until_reset(&mut socket)).await,
+                Break(ending) => Break(ending),
+            };
+            if let Break(ending) = next {
+                return ending;
+            }
+        }
+    }
+
+    /// Unless the request is plain, what has come of it is put back.
+    async fn await_request(&self, socket: &mut Borrowed<'_>) -> ControlFlow<Ending, Option<Plain>> {
+        let look = |bytes: &[u8]| self.plain_request(bytes).ok_or_else(|| Bytes::copy_from_slice(bytes));
+        let read = poll_fn(|context| match self.is_ending.load(Relaxed) {
+            true => Poll::Ready(Ok(Err(Bytes::new()))),
+            false => socket.poll_first_read(context, look),
+        });
+        match read.await {
+            Ok(Ok(plain)) => Continue(Some(plain)),
+            Ok(Err(bytes)) if bytes.is_empty() => Break(Ending::Whole),
+            Ok(Err(bytes)) => {
+                socket.unread = bytes;
+                Continue(None)
+            }
+            Err(_) => Break(Ending::Broken),
+        }
+    }
+
+    async fn serve_until_reset(&self, socket: &mut Borrowed<'_>) -> Next {
+        let mut serving = pin!(self.serve_by_hyper(socket));
         let mut displacement = pin!(self.displacement_once_unresponsive());
         loop {
             let stream = self.stream();
             let has_moved = || !Arc::ptr_eq(&stream, &self.stream.lock().0);
             tokio::select! {
                 biased;
-                outcome = &mut serving => return Some(outcome.is_ok()),
+                next = &mut serving => return next,
                 () = poll_fn(|_| if has_moved() { Poll::Ready(()) } else { Poll::Pending }) => {}
-                () = self.watch_until_reset(&stream) => return None,
-                () = &mut displacement => return None,
+                () = self.watch_until_reset(&stream) => return Break(Ending::Reset),
+                () = &mut displacement => return Break(Ending::Reset),
             }
         }
     }
@@ -208,19 +295,33 @@ impl Connection<'_> {
         }
     }
 
-    async fn serve(&self) -> hyper::Result<()> {
+    /// Until it has answered at least one request, has sent all, and has to wait for the next.
+    async fn serve_by_hyper(&self, socket: &mut Borrowed<'_>) -> Next {
         let mut http = hyper::server::conn::http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_SIZE).half_close(true);
-        let socket = TokioIo::new(Borrowed { connection: self, blank_reads: 0, was_full: false, is_flushed: true });
-        let mut serving = pin!(http.serve_connection(socket, service_fn(|request| self.answer(request))));
-        // In there it is polled only when it is woken. Each poll takes a lock that all connections share.
-        let mut last_call = FuturesUnordered::from_iter([self.quiet_after_last_call()]);
-        tokio::select! {
-            biased;
-            outcome = &mut serving => return outcome,
-            _ = last_call.next() => serving.as_mut().graceful_shutdown(),
-        }
-        self.while_answers_leave(serving).await
+        http.timer(self.idleness.clone()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_SIZE).half_close(true);
+        self.is_flushed.store(true, Relaxed);
+        let has_served = AtomicBool::new(false);
+        let service = service_fn(|request| {
+            self.idleness.end();
+            has_served.store(true, Relaxed);
+            Box::pin(self.answer(request))
+        });
+        let (mut serving, mut is_told) = (http.serve_connection(TokioIo::new(socket), service), false);
+        let is_done = || has_served.load(Relaxed) && self.idleness.since().is_some() && self.is_flushed.load(Relaxed);
+        let next = poll_fn(|context| {
+            if self.is_ending.load(Relaxed) && !std::mem::replace(&mut is_told, true) {
+                Pin::new(&mut serving).graceful_shutdown();
+            }
+            match Pin::new(&mut serving).poll(context) {
+                Poll::Pending if is_done() => Poll::Ready(Continue(())),
+                outcome => Poll::Ready(Break(ready!(outcome).map_or(Ending::Broken, |()| Ending::Whole))),
+            }
+        });
+        next.await?;
+        // It may have read the start of another.
+        let parts = serving.into_parts();
+        parts.io.into_inner().unread = Bytes::copy_from_slice(&parts.read_buf);
+        Continue(())
     }
 
     async fn quiet_after_last_call(&self) {
@@ -269,23 +370,45 @@ impl Connection<'_> {
     }
 
     async fn answer(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
-        let (customer, is_stranger, has_token) = {
-            let tokens = self.api.tokens.get();
-            let customer = tokens.customer(request.headers());
-            // Anyone could have sent it, even to a node that asks for a token.
-            let is_stranger = customer.is_none() || !tokens.are_required && is_open(request.uri().path());
-            (customer.cloned(), is_stranger, tokens.are_required)
-        };
+        let caller = self.caller(request.uri().path(), request.headers());
+        let _reservation = self.begin(&caller, request.method(), request.uri().path(), size_of_request(&request)).await;
+        let plain = Options::if_plain(&request, caller.has_token);
+        let mut response =
+            match plain.and_then(|(path, it)| Some((path, self.submitter(&caller, request.headers(), it)?))) {
+                Some((path, from)) => {
+                    // The head would keep hyper's first buffer, and a body that comes later would take another.
+                    let body = Body::new(request.into_body());
+                    Box::pin(self.api.submit_to(path, &from, body)).await
+                }
+                None => Box::pin(self.route(request, caller.customer)).await?,
+            };
+        self.finish(&mut response, caller.submits);
+        Ok(response)
+    }
+
+    fn caller(&self, path: &str, headers: &HeaderMap) -> Caller {
+        let tokens = self.api.tokens.get();
+        let (customer, has_token) = (tokens.customer(headers).cloned(), tokens.are_required);
+        let is_stranger = customer.is_none() || !has_token && is_open(path);
+        Caller { customer, has_token, is_stranger, submits: !is_stranger && scope_of(path) == Some(Scope::Submit) }
+    }
+
+    fn submitter(&self, caller: &Caller, headers: &HeaderMap, options: Options) -> Option<Submitter> {
+        let customer = caller.customer.as_ref().filter(|customer| customer.require(Scope::Submit).is_ok())?;
+        Some(Submitter::new(self.client.clone(), customer.clone(), headers, options))
+    }
+
+    /// Notes a request of about so many bytes, and waits for its turn, on the thread that it belongs on.
+    async fn begin(&self, caller: &Caller, method: &Method, path: &str, size: u64) -> Option<Reservation> {
+        let &Caller { ref customer, has_token, is_stranger, submits } = caller;
         self.client.note_request(is_stranger);
-        self.exchange.lock().note_request(&request);
+        self.exchange.lock().note_request(size);
         self.is_known.fetch_or(!is_stranger, Relaxed);
         // A submission makes its own reservation, once its body has come.
-        let _reservation = (request.method() == Method::GET).then(|| self.client.reserve_seat(Purpose::Reading));
-        let scope = scope_of(request.uri().path());
-        *self.reader.lock() = customer.as_ref().filter(|_| has_token && scope == Some(Scope::Read)).cloned();
-        let submits = !is_stranger && scope == Some(Scope::Submit);
+        let reservation = (method == Method::GET).then(|| self.client.reserve_seat(Purpose::Reading)).flatten();
+        *self.reader.lock() = customer.as_ref().filter(|_| has_token && scope_of(path) == Some(Scope::Read)).cloned();
         self.submits.store(submits, Relaxed);
-        self.is_stream.store(request.uri().path() == stream::PATH, Relaxed);
+        self.is_stream.store(path == stream::PATH, Relaxed);
         let place = submits.then(|| self.api.threads.place_for(self.number)).flatten();
         if place != self.stream.lock().1 {
             self.move_to(place).await;
@@ -295,17 +418,10 @@ impl Connection<'_> {
             (true, false) => yield_now().await,
             _ => {}
         }
-        let mut response = match (customer, Options::if_plain(&request, has_token)) {
-            (Some(customer), Some(options)) if customer.require(Scope::Submit).is_ok() => {
-                let from = Submitter::new(self.client.clone(), customer, request.headers(), options);
-                // The head would keep hyper's first buffer, and a body that comes later would take another.
-                match (request.uri().path() == BATCHES, Body::new(request.into_body())) {
-                    (true, body) => self.api.answer_batch(&from, body).await,
-                    (false, body) => self.api.submit_one(&from, body).await,
-                }
-            }
-            (customer, _) => Box::pin(self.route(request, customer)).await?,
-        };
+        reservation
+    }
+
+    fn finish(&self, response: &mut Response, submits: bool) {
         // Nearly any answer can change: a 404 with the next admission, and a 200 with an expiry or a revoked token.
         response.headers_mut().insert(header::CACHE_CONTROL, const { HeaderValue::from_static("no-store") });
         if submits {
@@ -315,7 +431,6 @@ impl Connection<'_> {
         if self.is_last(may_be_pipelined, submits) {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
-        Ok(response)
     }
 
     async fn route(
@@ -356,97 +471,5 @@ impl Connection<'_> {
         stream.try_io(Interest::READABLE, peek).is_ok_and(|unread| unread == UNREAD_MAX)
             && !self.is_stream.load(Relaxed)
             && self.client.is_waiter()
-    }
-}
-
-/// A socket that can be watched while hyper uses it. How it ends is left to its owner.
-struct Borrowed<'a> {
-    connection: &'a Connection<'a>,
-    /// How many reads in a row have brought nothing but ends of lines from a stranger.
-    blank_reads: usize,
-    /// Whether the last write had to wait for the client.
-    was_full: bool,
-    /// Whether hyper has written nothing since it last had all sent.
-    is_flushed: bool,
-}
-
-impl Borrowed<'_> {
-    fn note_read(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.connection.exchange.lock().note_read(bytes.len());
-        let is_blank = !self.connection.is_known.load(Relaxed)
-            && !bytes.is_empty()
-            && bytes.iter().all(|byte| b"\r\n".contains(byte));
-        self.blank_reads = if is_blank { self.blank_reads + 1 } else { 0 };
-        if self.blank_reads > BLANK_READS_MAX { Err(io::ErrorKind::InvalidData.into()) } else { Ok(()) }
-    }
-}
-
-impl AsyncRead for Borrowed<'_> {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let (start, stream) = (buffer.filled().len(), self.connection.stream());
-        loop {
-            if stream.poll_read_ready(context)?.is_pending() {
-                self.connection.has_waited.store(true, Relaxed);
-                return Poll::Pending;
-            }
-            // A read that leaves room has emptied the socket. Saying so spares the system call that would find that out.
-            let most = if self.connection.client.is_in_a_crowd() { READ_IN_A_CROWD_MAX } else { usize::MAX };
-            let room = &mut (&mut *buffer).limit(most);
-            let read = || match stream.try_read_buf(room)? {
-                1.. if room.has_remaining_mut() => Err(io::ErrorKind::WouldBlock.into()),
-                _ => Ok(()),
-            };
-            match stream.try_io(Interest::READABLE, read) {
-                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Poll::Ready(Err(error)),
-                Err(_) if buffer.filled().len() == start => {}
-                _ => return Poll::Ready(self.note_read(&buffer.filled()[start..])),
-            }
-        }
-    }
-}
-
-impl AsyncWrite for Borrowed<'_> {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        parts: &[IoSlice],
-    ) -> Poll<io::Result<usize>> {
-        if let (true, [head]) = (std::mem::take(&mut self.is_flushed), parts)
-            && let Some(answer) = unparsed::replacement(head)
-        {
-            *self.connection.last_word.lock() = Some(answer);
-            return Poll::Ready(Ok(head.len()));
-        }
-        let stream = self.connection.stream();
-        loop {
-            ready!(stream.poll_write_ready(context))?;
-            // Unlike `writev`, this does not go through the layers for files.
-            match stream.try_io(Interest::WRITABLE, || SockRef::from(&*stream).send_vectored(parts)) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.was_full = true,
-                outcome => {
-                    if std::mem::take(&mut self.was_full) {
-                        self.connection.client.note_reading();
-                    }
-                    return Poll::Ready(outcome);
-                }
-            }
-        }
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-        self.is_flushed = true;
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
     }
 }

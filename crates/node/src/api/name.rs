@@ -5,7 +5,6 @@
 //! locked, so two keys that were in use at the same time stand for two folders.
 
 use axum::http::{HeaderName, HeaderValue};
-use data_encoding::HEXLOWER as HEX;
 
 use super::Api;
 
@@ -14,9 +13,9 @@ const KEY_BYTES: usize = 8;
 
 impl Api {
     pub(super) fn name(&self) -> HeaderValue {
-        let (mut text, uptime_ms) = (String::with_capacity(40), self.milestones.started.0.elapsed().as_millis() as u64);
-        HEX.encode_append(&self.key.0[..KEY_BYTES], &mut text);
-        text.extend([" ", itoa::Buffer::new().format(uptime_ms)]);
+        let (mut key, mut uptime) = (const_hex::Buffer::<KEY_BYTES>::new(), itoa::Buffer::new());
+        let uptime_ms = self.milestones.started.0.elapsed().as_millis() as u64;
+        let text = [key.format_slice(&self.key.0[..KEY_BYTES]), " ", uptime.format(uptime_ms)].concat();
         HeaderValue::try_from(text).expect("it has only digits and a space")
     }
 }

@@ -40,15 +40,19 @@ impl Exchange {
         self.bytes_read += bytes as u64;
     }
 
-    pub fn note_request(&mut self, request: &Request<impl HttpBody>) {
-        let target = request.uri().path_and_query().map_or(0, |it| it.as_str().len());
-        let line = request.method().as_str().len() + target + "  HTTP/1.1\r\n\r\n".len();
-        let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len());
-        let head = line + headers.sum::<usize>();
-        self.request_size = Some(request.body().size_hint().lower().saturating_add(head as u64));
+    pub fn note_request(&mut self, size: u64) {
+        self.request_size = Some(size);
     }
 
     pub fn is_quiet(&self) -> bool {
         self.request_size.is_none() && self.since.elapsed() >= QUIET_TIME
     }
+}
+
+/// About how many bytes it took.
+pub(super) fn size_of_request(request: &Request<impl HttpBody>) -> u64 {
+    let target = request.uri().path_and_query().map_or(0, |it| it.as_str().len());
+    let line = request.method().as_str().len() + target + "  HTTP/1.1\r\n\r\n".len();
+    let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len());
+    request.body().size_hint().lower().saturating_add((line + headers.sum::<usize>()) as u64)
 }
