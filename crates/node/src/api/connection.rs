@@ -290,7 +290,7 @@ impl Connection<'_> {
             let displacement = reader.as_ref().map(|it| Box::pin(self.api.turns.abandoned.displacement(it)));
             tokio::select! {
                 Some(()) = OptionFuture::from(displacement) => if lost_reader().is_some() { return },
-                () = sleep(RESPONSE_CHECK_INTERVAL) => {}
+                () = self.api.threads.metronome.sleep_about(RESPONSE_CHECK_INTERVAL) => {}
             }
         }
     }

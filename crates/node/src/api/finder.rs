@@ -2,7 +2,7 @@
 
 use tidewire_protocol::{Busy, Finding, Subject};
 use tidewire_store::{ReadError, Reader};
-use tidewire_transaction::TransactionId;
+use tidewire_transaction::{Transaction, TransactionId};
 use tokio::sync::Semaphore;
 
 use super::answer::{Code, Problem};
@@ -11,16 +11,21 @@ use super::{Api, NOT_CAUGHT_UP, stopping};
 use crate::driver::Asker;
 use crate::milestones::CaughtUp;
 
+/// So few are looked for on the API's own thread, as far as they are in memory. To wake a reader would take longer.
+const AT_HAND_MAX: usize = 8;
+
 pub(super) struct Finder<'a, T> {
     pub api: &'a Api,
     pub asker: Asker,
     /// It holds one of these while it reads the pool.
     pub permits: Option<&'a Semaphore>,
     /// Gives what is wanted of each that the pool holds.
-    pub fetch: fn(&Reader, &[TransactionId]) -> Fetched<T>,
+    pub fetch: fn(&Reader, &[TransactionId]) -> Vec<Found<T>>,
+    /// The same of one that is at hand.
+    pub keep: fn(Transaction) -> T,
 }
 
-type Fetched<T> = Vec<Result<Option<T>, ReadError>>;
+type Found<T> = Result<Option<T>, ReadError>;
 
 /// Why a transaction is not served.
 #[derive(Clone)]
@@ -38,6 +43,9 @@ impl<T: Send + 'static> Finder<'_, T> {
     /// An outcome for each, in their order. See [`absence`](super::absence).
     pub async fn find(&self, ids: &[TransactionId]) -> Vec<Result<T, Miss>> {
         let mut outcomes = self.read_after_pause(ids).await;
+        if outcomes.iter().all(Result::is_ok) {
+            return outcomes;
+        }
         let places = Vec::from_iter((0..ids.len()).filter(|&at| matches!(outcomes[at], Err(Miss::Absent))));
         let findings = self.api.ask_peers(self.asker, places.iter().map(|&at| Subject::Id(ids[at])).collect()).await;
         let (denied, others): (Vec<_>, Vec<_>) =
@@ -92,13 +100,18 @@ impl<T: Send + 'static> Finder<'_, T> {
                 outcome => disputes.push(outcome.map_err(Miss::from)),
             }
         }
-        let (pool, wanted, fetch) = (api.pool.clone(), ids.to_vec(), self.fetch);
-        let milestones = api.milestones.clone();
-        let read = move || {
-            let found = fetch(&pool, &wanted).into_iter().zip(&wanted);
-            Vec::from_iter(found.map(|(found, id)| (found, is_cut_short(&pool, &milestones, id))))
+        let found = match self.read_at_hand(ids) {
+            Some(found) => found,
+            None => {
+                let (pool, wanted, fetch) = (api.pool.clone(), ids.to_vec(), self.fetch);
+                let milestones = api.milestones.clone();
+                let read = move || {
+                    let found = fetch(&pool, &wanted).into_iter().zip(&wanted);
+                    Vec::from_iter(found.map(|(found, id)| (found, is_cut_short(&pool, &milestones, id))))
+                };
+                Box::pin(api.off_thread(read)).await?
+            }
         };
-        let found = api.off_thread(read).await?;
         let outcomes = ids.iter().zip(disputes).zip(found).map(|((&id, dispute), (found, is_cut_short))| {
             dispute?;
             if is_cut_short {
@@ -109,6 +122,16 @@ impl<T: Send + 'static> Finder<'_, T> {
             Ok(held)
         });
         Ok(outcomes.collect())
+    }
+
+    /// Only what has expired can be [cut short](is_cut_short), and that is left to a reader.
+    fn read_at_hand(&self, ids: &[TransactionId]) -> Option<Vec<(Found<T>, bool)>> {
+        let pool = &self.api.pool;
+        let read = |id: &TransactionId| {
+            let found = pool.get_cached(id).filter(|_| !pool.has_expired(id.created_ms))?;
+            Some((Ok(found.map(self.keep)), false))
+        };
+        (ids.len() <= AT_HAND_MAX).then(|| ids.iter().map(read).collect())?
     }
 }
 

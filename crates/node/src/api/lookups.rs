@@ -117,7 +117,7 @@ pub(super) async fn look_up(
     let counted = ids.iter().filter(|_| options.peers == Some(true));
     let mut counts = api.ask_peers(asker, counted.copied().map(Subject::Holders).collect()).await.into_iter();
     let fetch = |pool: &Reader, ids: &[_]| pool.serves(ids).into_iter().map(|it| Ok(it?.then_some(()))).collect();
-    let outcomes = Finder { api: &api, asker, permits: Some(&share.reads), fetch }.find(&ids).await;
+    let outcomes = Finder { api: &api, asker, permits: Some(&share.reads), fetch, keep: drop }.find(&ids).await;
     let results = ids.into_iter().zip(outcomes).map(|(id, outcome)| Lookup::new(id, &outcome, counts.next()));
     let lookups = Lookups { results: results.collect() };
     let answer = client.answer_within_budget(Purpose::Reading, || async { Ok::<_, Problem>(to_json(&lookups)) });

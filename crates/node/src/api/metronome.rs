@@ -4,7 +4,7 @@
 //! and so share one wake-up. Those are the turns of the runtime's timer wheel, since a sleep that spans one wakes the thread twice.
 
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, Sleep, sleep_until};
 
 pub(super) const FOLLOW_INTERVAL: Duration = Duration::from_millis(64);
 /// The runtime rounds a deadline up to its next millisecond.
@@ -16,6 +16,11 @@ impl Metronome {
     /// Call it just after the runtime has been built.
     pub fn start() -> Self {
         Self(Instant::now() - LEAD)
+    }
+
+    /// Ends at a moment of the followers', up to one of their intervals early.
+    pub(super) fn sleep_about(&self, time: Duration) -> Sleep {
+        sleep_until(self.next_after(Instant::now() + time - FOLLOW_INTERVAL))
     }
 
     pub(super) fn next_after(&self, now: Instant) -> Instant {
