@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewire_node::{Config, Directory, Node, Refusal, SystemClock, Validator, WallClock};
 use tidewire_transaction::Transaction;
 
-use crate::harness::{TestNode, answer, eventually, payment};
+use crate::harness::{TestNode, answer, eventually, framed, payment};
 
 const TOKEN: &str = "correct-horse-battery-staple";
 
@@ -305,6 +305,76 @@ fn a_head_that_cannot_be_parsed_gets_a_problem_document_even_behind_another_requ
             assert!(head.starts_with(&format!("HTTP/1.1 {status}")) && head.contains("no-store"), "{text}");
             assert!(head.contains("application/problem+json") && body.contains(&format!(r#""status":{status}"#)));
             assert_eq!(text.starts_with("HTTP/1.1 404"), !before.is_empty());
+        }
+    }
+}
+
+/// The lines of the next answer's head, without the values that tell the time, and its body.
+fn next_answer(client: &mut BufReader<TcpStream>) -> (Vec<String>, Vec<u8>) {
+    let lines = client.lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+    let timeless = |line: String| match line.split_once(": ") {
+        Some(("date", date)) => format!("date of {}", date.len()),
+        Some(("tidewire-node", name)) => name[..16].to_owned(),
+        _ => line,
+    };
+    let head = Vec::from_iter(lines.map(timeless));
+    let mut body = vec![0; head.iter().find_map(|it| it.strip_prefix("content-length: ")).unwrap().parse().unwrap()];
+    client.read_exact(&mut body).unwrap();
+    (head, body)
+}
+
+fn post(path: &str, headers: &str, body: &[u8]) -> Vec<u8> {
+    [format!("POST {path} HTTP/1.1\r\n{headers}Content-Length: {}\r\n\r\n", body.len()).as_bytes(), body].concat()
+}
+
+/// An `Upgrade` is ignored, but leaves the request to hyper.
+#[test]
+fn a_plain_submission_is_answered_just_as_any_other() {
+    let node = TestNode::start_alone(|config| config.api_token = TOKEN.parse().ok());
+    let (payment, token) = (payment(400), format!("Authorization: Bearer {TOKEN}\r\n"));
+    let requests: [(_, &str, &[u8], _); 7] = [
+        ("/v1/transactions", &token, payment.bytes(), "200"),
+        ("/v1/transactions", &token, b"", "400"),
+        ("/v1/transactions", "", payment.bytes(), "401"),
+        ("/v1/batches", &token, &framed(&payment).repeat(15), "200"),
+        ("/v1/batches", &token, b"", "200"),
+        ("/v1/batches", &token, &[1], "400"),
+        ("/v1/batches", &token, &[0; 4004], "413"),
+    ];
+    for (path, headers, body, status) in requests {
+        let [plain, other] = ["", "Upgrade: nothing\r\n"].map(|more| {
+            let mut client = BufReader::new(send(&node.node, ""));
+            client.get_mut().write_all(&post(path, &format!("{more}{headers}"), body)).unwrap();
+            let answer = next_answer(&mut client);
+            let _ = client.get_mut().write_all(b"GET /healthz HTTP/1.1\r\n\r\n");
+            (answer, client.read_exact(&mut [0]).is_ok())
+        });
+        assert!(plain == other && plain.0.0[0].contains(status), "{plain:?} {other:?}");
+    }
+}
+
+#[test]
+fn requests_of_all_kinds_are_answered_in_order_wherever_their_bytes_are_cut() {
+    let node = TestNode::start_alone(|_| {});
+    let mut client = BufReader::new(send(&node.node, ""));
+    client.get_ref().set_nodelay(true).unwrap();
+    for round in 0..60 {
+        let payments = [40, 40, 9000].map(|size| payment(size + round));
+        let [first, second, large] = payments.each_ref().map(|it| post("/v1/transactions", "", it.bytes()));
+        let read = format!("GET /v1/transactions/{} HTTP/1.1\r\n\r\n", payments[0].id()).into_bytes();
+        let ends = [first.len(), first.len() + read.len(), first.len() + read.len() + second.len()];
+        let bytes = [first, read, second, large].concat();
+        // At the end of a request, and somewhere within the first three.
+        let mut cuts = [0, ends[round % 3], round * 7, bytes.len()];
+        cuts.sort_unstable();
+        for piece in cuts.windows(2) {
+            client.get_mut().write_all(&bytes[piece[0]..piece[1]]).unwrap();
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        let mut bodies = Vec::from_iter((0..4).map(|_| next_answer(&mut client).1));
+        assert_eq!(bodies.remove(1), payments[0].bytes()[..]);
+        for (body, payment) in bodies.iter().zip(&payments) {
+            assert!(body.starts_with(format!(r#"{{"code":"accepted","id":"{}""#, payment.id()).as_bytes()));
         }
     }
 }
