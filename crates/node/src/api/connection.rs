@@ -1,6 +1,7 @@
 //! One client's connection, from its first byte to its end.
 //!
-//! - Between requests it has no buffer. [Plain](plain) submissions need none, and hyper has it only while others are under way.
+//! - [Plain](plain) submissions need no buffer of its own. Hyper has it for other requests, and gives it up between those if it
+//!   submits or is in a crowd.
 //! - Requests take turns with those of other connections, however many a client sends at once.
 //! - A client that has closed its side may be gone, or may be waiting for its answer. Nothing tells the two apart until
 //!   something is written. So it is still served, but has no claim to a seat, and [not for long](super::patience).
@@ -42,9 +43,9 @@ use super::customer::Customer;
 use super::parting::{Exchange, size_of_request};
 use super::patience::HalfClosed;
 use super::submit::{Options, Submitter};
-use super::threads::{self, Place};
+use super::threads::Place;
 use super::token::{is_open, scope_of};
-use super::{Api, Scope, stream};
+use super::{Api, Scope, movable, stream};
 use crate::limiter::{Client, Purpose, Reservation};
 use crate::socket;
 use borrowed::Borrowed;
@@ -119,7 +120,7 @@ struct Caller {
 /// A connection that has just been accepted, and how many were before it.
 pub(super) type Newcomer = (TcpStream, SocketAddr, usize);
 
-/// It must be [movable](threads::spawn_movable).
+/// It must be [movable](movable::spawn_movable).
 pub(super) async fn converse(api: Arc<Api>, (stream, from, number): Newcomer, client: Client, routes: Router) {
     // A waiter's machine may vanish, and nothing else would tell. Some sandboxes lack the option.
     let _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT));
@@ -295,7 +296,7 @@ impl Connection<'_> {
         }
     }
 
-    /// Until it has answered at least one request, has sent all, and has to wait for the next.
+    /// It may end once it has answered a request, has sent all, and has to wait for the next.
     async fn serve_by_hyper(&self, socket: &mut Borrowed<'_>) -> Next {
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(self.idleness.clone()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_SIZE).half_close(true);
@@ -307,7 +308,9 @@ impl Connection<'_> {
             Box::pin(self.answer(request))
         });
         let (mut serving, mut is_told) = (http.serve_connection(TokioIo::new(socket), service), false);
-        let is_done = || has_served.load(Relaxed) && self.idleness.since().is_some() && self.is_flushed.load(Relaxed);
+        let is_idle = || has_served.load(Relaxed) && self.idleness.since().is_some() && self.is_flushed.load(Relaxed);
+        // To begin anew would cost a reader a fifth more for each request.
+        let is_done = || is_idle() && (self.submits.load(Relaxed) || self.client.is_in_a_crowd());
         let next = poll_fn(|context| {
             if self.is_ending.load(Relaxed) && !std::mem::replace(&mut is_told, true) {
                 Pin::new(&mut serving).graceful_shutdown();
@@ -365,7 +368,7 @@ impl Connection<'_> {
         });
         if let Ok(copy) = copy {
             *self.stream.lock() = (Arc::new(copy), place);
-            threads::move_to(runtime.clone()).await;
+            movable::move_to(runtime.clone()).await;
         }
     }
 
@@ -409,6 +412,7 @@ impl Connection<'_> {
         *self.reader.lock() = customer.as_ref().filter(|_| has_token && scope_of(path) == Some(Scope::Read)).cloned();
         self.submits.store(submits, Relaxed);
         self.is_stream.store(path == stream::PATH, Relaxed);
+        movable::be_at_home().await;
         let place = submits.then(|| self.api.threads.place_for(self.number)).flatten();
         if place != self.stream.lock().1 {
             self.move_to(place).await;

@@ -73,7 +73,7 @@ impl Api {
 
     async fn is_handed_over(&self) -> bool {
         // Looked at first, or a submission could be accepted between the two.
-        let is_submitter_waiting = self.limiter.is_submitter_waiting();
+        let is_submitter_waiting = self.limiter.submitters() > 0;
         self.ask(Request::HandOver).await.unwrap_or(true) && !is_submitter_waiting
     }
 }

@@ -9,12 +9,9 @@
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
-use std::cell::{Cell, RefCell};
-use std::future::poll_fn;
-use std::pin::Pin;
+use std::cell::Cell;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::task::Poll;
 use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Handle};
 
@@ -36,8 +33,6 @@ thread_local! {
     static IS_HELPER: Cell<bool> = const { Cell::new(false) };
     /// When this thread last measured its load, and its processor time then.
     static MEASURED: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
-    /// Where the task that is being polled wants to go.
-    static DESTINATION: RefCell<Option<Handle>> = const { RefCell::new(None) };
 }
 
 pub(crate) struct Threads {
@@ -145,26 +140,10 @@ pub(crate) fn runtime() -> Builder {
     builder
 }
 
-/// Spawns a task that may [move](move_to).
-pub(super) fn spawn_movable(runtime: &Handle, mut task: Pin<Box<dyn Future<Output = ()> + Send>>) {
-    runtime.spawn(async move {
-        let next = poll_fn(|context| match (task.as_mut().poll(context), DESTINATION.take()) {
-            (Poll::Pending, None) => Poll::Pending,
-            (outcome, next) => Poll::Ready(next.filter(|_| outcome.is_pending())),
-        });
-        next.await.inspect(|next| spawn_movable(next, task));
-    });
-}
-
-/// Goes on in another runtime, with all else that the task is doing. Its sockets and timers still wake it from the old one.
-pub(super) async fn move_to(runtime: Handle) {
-    DESTINATION.set(Some(runtime));
-    poll_fn(|_| if DESTINATION.with_borrow(Option::is_some) { Poll::Pending } else { Poll::Ready(()) }).await;
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::api::movable::{move_to, spawn_movable};
     use tokio::sync::oneshot;
 
     fn with_six_helpers() -> Threads {

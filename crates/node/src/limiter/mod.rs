@@ -212,8 +212,9 @@ impl Limiter {
         self.lock().waiters_max
     }
 
-    pub fn is_submitter_waiting(&self) -> bool {
-        self.lock().reserved[Purpose::Submitting as usize] > 0
+    /// How many wait for their answers.
+    pub fn submitters(&self) -> usize {
+        self.lock().reserved[Purpose::Submitting as usize]
     }
 
     /// Changes whenever a connection comes, asks, is answered, takes more of an answer or goes.

@@ -39,9 +39,9 @@ fn reservations_run_out_for_each_purpose_apart_and_come_back() {
     let (last, others) = clients.split_last().unwrap();
     let readers: Vec<_> = others.iter().filter_map(|client| client.reserve_seat(Reading)).collect();
     assert_eq!(readers.len(), CONNECTIONS_MAX / 8);
-    assert!(!limiter.is_submitter_waiting());
+    assert_eq!(limiter.submitters(), 0);
     let submitter = last.reserve_seat(Submitting).unwrap();
-    assert!(limiter.is_submitter_waiting());
+    assert_eq!(limiter.submitters(), 1);
     drop((readers, submitter));
     assert_eq!(limiter.lock().reserved, [0; Purpose::COUNT]);
     assert!(limiter.lock().seats.values().all(|seat| seat.reserved_for.is_none()));

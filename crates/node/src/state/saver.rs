@@ -269,11 +269,10 @@ type Answer = Box<dyn FnOnce() + Send>;
 impl FirstRecord {
     /// Mostly that is at once.
     pub fn after(&self, answer: impl FnOnce() + Send + 'static) {
-        let mut waiting = self.0.lock().expect("panics abort");
-        match waiting.as_mut() {
-            Some(waiting) => waiting.push(Box::new(answer)),
-            None => answer(),
+        if let Some(waiting) = self.0.lock().expect("panics abort").as_mut() {
+            return waiting.push(Box::new(answer));
         }
+        answer();
     }
 
     fn is_awaited(&self) -> bool {

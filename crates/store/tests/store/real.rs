@@ -125,7 +125,7 @@ fn a_look_up_that_never_waits_gives_what_the_other_would_or_leaves_it_to_that() 
     assert_eq!(store.reader().get_cached(absent.id()), Some(None));
     store.close().unwrap();
 
-    let mut store = Store::open(folder.path(), CONFIG, START_MS).unwrap();
+    let store = Store::open(folder.path(), CONFIG, START_MS).unwrap();
     store.tidy().unwrap();
     let (reader, mut files) = (store.reader(), fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path()));
     assert!(held.iter().all(|it| reader.get_cached(it.id()).is_none_or(|found| found.as_ref() == Some(it))));
