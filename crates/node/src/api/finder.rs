@@ -128,7 +128,7 @@ impl<T: Send + 'static> Finder<'_, T> {
     fn read_at_hand(&self, ids: &[TransactionId]) -> Option<Vec<(Found<T>, bool)>> {
         let pool = &self.api.pool;
         let read = |id: &TransactionId| {
-            let found = pool.get_cached(id).filter(|_| !pool.has_expired(id.created_ms))?;
+            let found = pool.get_recent(id).filter(|_| !pool.has_expired(id.created_ms))?;
             Some((Ok(found.map(self.keep)), false))
         };
         (ids.len() <= AT_HAND_MAX).then(|| ids.iter().map(read).collect())?

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::num::NonZeroU64;
-use std::os::unix::fs::FileExt;
 
 use tidewire_store::{Config, OpenError, Store};
 
@@ -113,26 +112,4 @@ fn what_a_follower_is_told_of_can_be_fetched_at_once() {
             assert_eq!(reader.get(newest.transaction.id()), Ok(Some(newest.transaction)));
         }
     });
-}
-
-/// Not every file system can tell what it has in memory, so only the newest are sure to be found.
-#[test]
-fn a_look_up_that_never_waits_gives_what_the_other_would_or_leaves_it_to_that() {
-    let folder = tempfile::tempdir().unwrap();
-    let mut store = Store::open(folder.path(), CONFIG, START_MS).unwrap();
-    let (held, absent) = (fill(&mut store, START_MS, 10, 400), transaction(START_MS, 10, 400));
-    assert!(held.iter().all(|it| store.reader().get_cached(it.id()) == Some(Some(it.clone()))));
-    assert_eq!(store.reader().get_cached(absent.id()), Some(None));
-    store.close().unwrap();
-
-    let store = Store::open(folder.path(), CONFIG, START_MS).unwrap();
-    store.tidy().unwrap();
-    let (reader, mut files) = (store.reader(), fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path()));
-    assert!(held.iter().all(|it| reader.get_cached(it.id()).is_none_or(|found| found.as_ref() == Some(it))));
-    assert_eq!(reader.get_cached(absent.id()), None, "a sealed index is read in vain");
-    let is_full = |path: &std::path::PathBuf| fs::metadata(path).unwrap().len() > 4000;
-    let segment = files.find(|path| path.extension().is_some_and(|end| end == "segment") && is_full(path)).unwrap();
-    fs::File::options().write(true).open(segment).unwrap().write_all_at(b"damage", 100).unwrap();
-    assert_eq!((reader.get_cached(held[0].id()), reader.stats().damage_found), (None, 0));
-    assert_eq!((reader.get(held[0].id()), reader.stats().damage_found), (Ok(None), 1));
 }

@@ -157,6 +157,7 @@ pub fn assert_holds(store: &Store, expected: &[Transaction]) {
                 .unwrap()
         );
         assert_eq!(reader.get(transaction.id()).unwrap().as_ref(), Some(transaction));
+        assert!(reader.get_recent(transaction.id()).is_none_or(|found| found.as_ref() == Some(transaction)));
         slices.entry(transaction.id().slice()).or_default().push(transaction.id().hash);
     }
     assert_eq!(store.first_slice_from(Slice(0)), slices.keys().next().copied());

@@ -103,3 +103,16 @@ fn whichever_reads_of_a_start_fail_nothing_is_denied() {
         }
     });
 }
+
+#[test]
+fn a_look_up_that_never_waits_answers_only_what_takes_no_file() {
+    for is_sealed in [false, true] {
+        let (disk, _, held) = closed_pool(is_sealed);
+        let mut store = open(&disk, START_MS);
+        let (recent, reader) = (fill(&mut store, START_MS + 1000, 1, 400).remove(0), store.reader());
+        fail_reads(&disk, 0, usize::MAX);
+        assert_eq!(reader.get_recent(held[0].id()), None);
+        assert_eq!(reader.get_recent(transaction(START_MS + 1000, 1, 400).id()), Some(None));
+        assert_eq!(reader.get_recent(recent.id()), Some(Some(recent)));
+    }
+}
