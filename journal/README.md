@@ -113,6 +113,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [hot-chains](decisions/hot-chains.md) | A chain of single submissions that never recovered from a late parent |
 | [streams-of-submissions](decisions/streams-of-submissions.md) | A streamed request against HTTP/2, and 100,000 a second on one connection |
 | [gateway-path](decisions/gateway-path.md) | What a submission costs at each stage, beside 0.2.1 and Redis |
+| [api-cost](decisions/api-cost.md) | What each route costs, and what a node pays for waking its API |
 | [memory-for-clients](decisions/memory-for-clients.md) | Borrowing memory for clients before it is taken, and sharing a large payment among its readers |
 | [streams-behind-nginx](decisions/streams-behind-nginx.md) | Why nginx gets no streams, and how installations that exist are served |
 | [retry-storms](decisions/retry-storms.md) | An API that evicted the clients that waited for it, and a refusal that shed no load |
