@@ -70,7 +70,8 @@ impl Compactor {
         let mut unfinished = (0, 0);
         while !self.shared.is_closing() {
             let needs_its_format = self.folder.lock().expect(POISONED).needs_its_format();
-            if needs_its_format || files_checked_at.elapsed() >= FILE_CHECK_INTERVAL {
+            let has_doubt_ended = std::mem::take(&mut self.shared.catalog().lost.has_ended);
+            if needs_its_format || has_doubt_ended || files_checked_at.elapsed() >= FILE_CHECK_INTERVAL {
                 self.check_files();
                 files_checked_at = Instant::now();
                 let size = self.shared.catalog().size();
@@ -91,11 +92,17 @@ impl Compactor {
             let stalled = outcome.is_err() || jobs.error().is_some();
             jobs.sealing = Sealing::All;
             let idle = |catalog: &mut Catalog| {
-                !self.shared.is_closing() && (outcome.is_err() || jobs.next(catalog, &self.shared.config).is_none())
+                !self.shared.is_closing()
+                    && !catalog.lost.has_ended
+                    && (outcome.is_err() || jobs.next(catalog, &self.shared.config).is_none())
             };
             drop(self.shared.compactor_bell.wait_timeout_while(self.shared.catalog(), TICK, idle));
             let can_wait = |catalog: &mut Catalog| {
-                unsealed(catalog) == 1 && !catalog.has_damaged_segment() && !stalled && !self.shared.is_closing()
+                unsealed(catalog) == 1
+                    && !catalog.has_damaged_segment()
+                    && !catalog.lost.has_ended
+                    && !stalled
+                    && !self.shared.is_closing()
             };
             drop(self.shared.compactor_bell.wait_timeout_while(self.shared.catalog(), SEALING_DELAY, can_wait));
             jobs.sealing = if unsealed(&self.shared.catalog()) > 1 { Sealing::AllButNewest } else { Sealing::All };

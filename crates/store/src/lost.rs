@@ -34,6 +34,8 @@ pub(crate) struct Lost {
     shares: BTreeMap<Slice, Share>,
     bytes: u64,
     is_unsaved: bool,
+    /// A doubt has ended that a start would take up again, so the file should not wait for its turn.
+    pub has_ended: bool,
     /// How many have come back.
     pub returned: u64,
     /// The same, as of the file.
@@ -98,6 +100,7 @@ impl Lost {
         self.unnamed.strike(slice);
         self.shares.remove(&slice).into_iter().for_each(|share| self.account(share, Share::default()));
         (self.returned, self.is_unsaved) = (self.returned + 1, true);
+        self.has_ended |= self.unnamed.unproven_from(Slice(0)).is_none();
     }
 
     /// No more proof is needed of any loss so far, and their room is freed unless the owner `keeps_shares`.
@@ -106,7 +109,7 @@ impl Lost {
         if !keeps_shares {
             std::mem::take(&mut self.shares).into_values().for_each(|share| self.account(share, Share::default()));
         }
-        (self.returned, self.is_unsaved) = (self.returned + 1, true);
+        (self.returned, self.is_unsaved, self.has_ended) = (self.returned + 1, true, true);
     }
 
     /// From the first to the last of these slices that lacks any.
@@ -144,6 +147,7 @@ impl Lost {
     pub fn give_up(&mut self) {
         self.returned += u64::from(self.bytes > 0 || !self.unnamed.is_empty());
         self.expire_before(Slice(u64::MAX));
+        self.has_ended = true;
     }
 
     pub fn may_include(&self, id: &TransactionId) -> bool {
