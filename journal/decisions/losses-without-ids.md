@@ -42,15 +42,29 @@ Only the last was built. The others were ruled out by reading, against those scr
 - That the doubt could live in the pledge's head. Then a kill could end it and leave the counts, which are in `lost`, with nothing to end them.
 - That a peer always says what it doubts before it answers. It learnt that only at its first tick, and a link can come sooner. In one of the first two runs of W1503's case all three nodes still denied. A relay now knows from its start.
 
+## Replicas that cannot vouch
+
+A peer may have been behind when it left (W1506), or have lost its own pool since (W1483). Again only the chosen options were built.
+
+| Option | Verdict |
+|---|---|
+| A node that gives up its pool takes new names | Gaps know a peer by the same names. It would pass for its own namesake while it runs, and a fresh start would leave lasting gaps |
+| **Wait for a marker too: a delivered payment from the end of the old pool** | Chosen. It needs nothing of the peer, and so works beside 0.3.0 |
+| Count only what each replica has confirmed | After a crash under load, none has confirmed the end of the log |
+| **Count that for one that has left, and let it vouch together with all that were linked since** | Chosen. Between them they have all that any peer had, so a network that dies node by node still recovers |
+
+- **A wrong guess:** that the marker could be the pool's last payment, whatever it is. If that was the only copy, all stamps stayed in doubt, and four older cases failed. So it is the pledge's last if a peer has had that, and otherwise the last that a comparison has confirmed.
+- **Another:** that five reviews a second are as good as one at each tick. A peer that stopped within a second of its first payment was gone before its handover was counted, in 6 of 40 runs on two cores. A link that has ended now has a last review, and none of 40 failed.
+
 ## What it costs
 
-Nothing on the path of a payment. Each tick looks each linked peer up in a map. `replicas` takes about 36 B for each name, for at most 1,024, and is written at most once a second.
+Nothing on the path of a payment. Five times a second each linked peer is looked up in a map. `replicas` takes about 36 B for each name, for at most 1,024, and is written at most once a second.
 A stop hashes the unsealed segment's slices, which was not timed. In a network of 11 with discovery and 200 payments a second, on two busy cores, all gave digests again 0.9 to 2.8 s after a kill with a cut segment, and 2.7 to 4.6 s after a fresh start.
 While its pool is in doubt, a node compares all of it with each peer once.
 
 ## What is left
 
-- A replica is taken to have what came while it was linked and not full. If it was far behind, and every other holder has gone, it vouches for what it never had (W1506). So does one whose whole folder has gone back (W473).
+- A replica that is linked at a crash is taken to have what had come. If it had just fallen behind, and every other holder has gone, it vouches for what it never had (W1803). So does one whose whole folder has gone back (W473).
 - A folder of an earlier release has no list, nor has one whose list is damaged. Any peer that the node dials counts then. A listener that dials nobody has no replica for a loss that its first start finds.
 - Two nodes that both have such a loss in the same stamps cannot vouch for each other. Without a third they refuse until expiry or `forget missing` (T1507).
 - The watermark is not synced for what peers have sent, until a client needs that. So after a loss of power, damage to those last records passes for a torn end, and leaves no doubt.

@@ -1,7 +1,7 @@
 //! *Securing* what no client waits for, so that a loss of power takes no more than a kill does.
 //!
 //! That takes one sync, since the watermark need not be on the disk. It is done at each tick, and at once for what a client has
-//! been served or a peer has asked about. On a slow disk it runs beside the writer, so that no OK waits behind it.
+//! been served. On a slow disk it runs beside the writer, so that no OK waits behind it.
 
 use std::io;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use crate::shared::Shared;
 use crate::{DiskError, File};
 
 /// What nobody has asked for is secured so often.
-const INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const INTERVAL: Duration = Duration::from_millis(250);
 /// And nothing more often than this, however often clients read.
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
 /// The disk then rests for so many times as long as the sync took, but not beyond what a peer that stops can wait.

@@ -6,4 +6,4 @@
 - **Cause:** A receipt or a comparison says what a peer has admitted, which may be only in its memory.
 - **Fix:** Those signs wait until the peer has answered a question that it answers only once all is synced. See [the decision](../../decisions/letting-go.md).
 - **Test:** The case `receipts_of_a_peer_with_a_full_disk_cost_dead_letters`, and the tests in `driver/witnesses.rs`.
-- **Cost:** Two small messages for each sync, of which a peer makes at most five a second for all who ask.
+- **Cost:** Two small messages for each sync, of which a peer makes about four a second for all who ask.

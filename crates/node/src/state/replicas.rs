@@ -6,30 +6,34 @@
 //!
 //! A peer becomes a replica once comparisons show that it has all that the pool had when they linked. It stays *current* until
 //! the log grows while it is away and another peer is linked. What the node accepts with no peer, its [pledge](super::pledge) answers for.
+//!
+//! One that has left before comparisons had confirmed the last that came may have been behind. It can vouch only together with all
+//! that were linked since. And none vouches for a whole pool until a *marker* from the end of that is back, since it may have lost its own.
 
+mod comparison;
 mod file;
+mod list;
 #[cfg(test)]
 mod tests;
 
-use rangemap::RangeSet;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use tidewire_protocol::wire::HalfId;
 use tidewire_protocol::{LinkId, LinkedPeer};
 use tidewire_store::{Store, UnnamedLoss};
-use tidewire_transaction::{Lifetime, Slice};
+use tidewire_transaction::{Lifetime, Slice, TransactionId};
 use tracing::{info, warn};
 
 use super::{Record, SetAside, hull, set_aside};
+use comparison::Comparison;
 pub(super) use file::NAME;
 use file::Writer;
+use list::{CURRENT, List, NEW, Replica, Vouches};
 
-/// Those that left first make room.
-const REPLICAS_MAX: usize = 1024;
-/// A peer whose agreements lie in more pieces begins anew.
-const PIECES_MAX: usize = 256;
-const CURRENT: u64 = u64::MAX;
+/// A linked peer that no comparisons have confirmed for so long is behind.
+const CONFIRMED_WITHIN_MS: u64 = 30_000;
 /// Stands for every peer that the node dials, in a folder from a release that kept no list.
 const ANY_DIALLED: u64 = 0;
 
@@ -43,42 +47,15 @@ pub(crate) struct Replicas {
     /// As of the last review.
     has_peers: bool,
     lifetime: Lifetime,
+    /// The last that the pool has admitted, and the stamp of the marker that was last saved.
+    pub newest: Option<TransactionId>,
+    saved_marker_ms: u64,
     earlier_pool: SetAside,
-    candidates: BTreeMap<LinkId, Candidate>,
+    links: BTreeMap<LinkId, Comparison>,
+    /// The names of those that have vouched, and cannot alone.
+    covered: BTreeSet<u64>,
     /// As of the last review.
     doubt: Range<Slice>,
-}
-
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-struct List {
-    /// The pool's tag, and when it was last marked as having vanished.
-    pool: (u64, u64),
-    /// The pool has taken the place of another, and may lack something of that.
-    is_replaced: bool,
-    /// Where the last unproven damage was found.
-    found_at: Option<u64>,
-    /// Where the log ended when the node last had a peer.
-    reach: u64,
-    /// What is stamped earlier had expired when a peer last came that was no current replica.
-    missed_before_ms: u64,
-    /// By each of their [names](names_of).
-    replicas: BTreeMap<u64, Replica>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-struct Replica {
-    /// It has had all before this position that any peer had.
-    until: u64,
-    /// It has had all that is in doubt.
-    can_vouch: bool,
-}
-
-/// A linked peer that is no current replica.
-#[derive(Default)]
-struct Candidate {
-    /// It has to agree before this slice, which was the present when it was first seen.
-    end: Option<Slice>,
-    agreed: RangeSet<Slice>,
 }
 
 impl Replicas {
@@ -86,23 +63,24 @@ impl Replicas {
     pub fn open(
         data_dir: &Path,
         store: &Store,
-        record: &Record,
+        (record, last_of_former_pool): (&Record, Option<TransactionId>),
         (lifetime, now_ms): (&Lifetime, u64),
     ) -> io::Result<Self> {
         let pool = (store.tag().into(), set_aside::marked_at(data_dir));
         let saved = file::read(data_dir);
         let has_had_no_peer = saved.is_none() && !record.has_had_peers;
-        let unknown = record.has_had_peers.then_some((ANY_DIALLED, Replica { until: CURRENT, can_vouch: false }));
+        let unknown = record.has_had_peers.then_some((ANY_DIALLED, Replica { until: CURRENT, ..NEW }));
         let mut list =
             saved.clone().unwrap_or_else(|| List { pool, replicas: unknown.into_iter().collect(), ..List::default() });
-        if pool.0 != list.pool.0 || pool.1 > list.pool.1 {
+        // Without a list, only an earlier pool or its mark tells. The first review ends that if there is neither.
+        if pool.0 != list.pool.0 || pool.1 > list.pool.1 || saved.is_none() && record.has_had_peers {
             list.note_loss(CURRENT);
+            list.marker = last_of_former_pool.map(|id| HalfId::of(&id)).or(list.marker);
             // Their positions were the other pool's.
             list.replicas.values_mut().filter(|it| it.until != CURRENT).for_each(|it| it.until = 0);
+            list.replicas.values_mut().filter(|it| it.confirmed != CURRENT).for_each(|it| it.confirmed = 0);
             (list.pool, list.is_replaced, list.found_at, list.reach) = (pool, true, None, 0);
         }
-        let latest_ms = now_ms.max(record.saved.time_ms.unwrap_or(0)).saturating_add(2 * lifetime.max_clock_error_ms);
-        store.bound_losses(Slice::containing(latest_ms).next());
         let mut replicas = Self {
             is_unsaved: !has_had_no_peer && saved.as_ref() != Some(&list),
             earlier_pool: if list.is_replaced {
@@ -115,7 +93,10 @@ impl Replicas {
             has_had_no_peer,
             has_peers: false,
             lifetime: *lifetime,
-            candidates: BTreeMap::new(),
+            newest: None,
+            saved_marker_ms: 0,
+            links: BTreeMap::new(),
+            covered: BTreeSet::new(),
             doubt: Slice(0)..Slice(0),
         };
         replicas.review_losses(store, now_ms);
@@ -139,9 +120,12 @@ impl Replicas {
             store.settle_loss(&loss, true);
         }
         let (old, list) = ((self.list.found_at, self.list.is_replaced), &mut self.list);
-        list.is_replaced &= self.earlier_pool.is_there();
+        if list.is_replaced && !self.earlier_pool.is_there() {
+            list.give_up_pool();
+        }
         if let Some(loss) = loss.as_ref().filter(|it| Some(it.found_at) != list.found_at) {
             list.note_loss(loss.positions.end);
+            self.covered.clear();
         }
         list.found_at = loss.as_ref().map(|it| it.found_at);
         self.is_unsaved |= old != (list.found_at, list.is_replaced);
@@ -159,48 +143,63 @@ impl Replicas {
 
     /// A peer has been found to hold all that the pool does in these slices.
     pub fn note_agreement(&mut self, link: LinkId, slices: Range<Slice>) {
-        if let Some(Candidate { agreed, .. }) = self.candidates.get_mut(&link).filter(|_| !slices.is_empty()) {
-            if agreed.len() >= PIECES_MAX {
-                agreed.clear();
-            }
-            agreed.insert(slices);
-        }
+        self.links.entry(link).and_modify(|it| it.note_agreement(slices));
     }
 
-    /// Brings the list up to date with the linked peers, and where the log ends. Call it at each tick.
+    /// Brings the list up to date with the linked peers, and where the log ends. Call it several times a second.
     pub fn review_peers(&mut self, peers: &[LinkedPeer], store: &Store, (log_end, now_ms): (u64, u64)) {
-        let (list, mut candidates, mut present) = (&mut self.list, BTreeMap::new(), Vec::new());
-        for peer in peers.iter().filter(|it| names_of(it).next().is_some()) {
-            let is_current = names_of(peer).any(|name| list.replicas.get(&name).is_some_and(|it| it.until == CURRENT));
-            // A full peer does not take what comes.
-            if !is_current || peer.is_full {
-                let mut candidate = self.candidates.remove(&peer.link).unwrap_or_else(|| {
-                    list.missed_before_ms = list.missed_before_ms.max(self.lifetime.oldest_alive_ms(now_ms));
-                    self.is_unsaved |= !is_current;
-                    Candidate::default()
-                });
-                let wanted = Slice(0)..*candidate.end.get_or_insert(Slice::containing(now_ms).next());
-                let holds_any = |gap: Range<Slice>| store.first_slice_from(gap.start).is_some_and(|it| it < gap.end);
-                if candidate.agreed.gaps(&wanted).any(holds_any) {
-                    candidates.insert(peer.link, candidate);
-                    continue;
-                }
+        let (list, mut present, mut confirmed) = (&mut self.list, Vec::new(), Vec::new());
+        let peers =
+            BTreeMap::from_iter(peers.iter().filter(|it| names_of(it).next().is_some()).map(|it| (it.link, it)));
+        let mut gone = Vec::from_iter(self.links.extract_if(.., |link, _| !peers.contains_key(link)).map(|it| it.1));
+        for (&link, peer) in &peers {
+            let comparison = self.links.entry(link).or_insert_with(|| Comparison::new(log_end, now_ms, self.newest));
+            if comparison.names.is_empty() && !list.is_current(names_of(peer)) {
+                list.missed_before_ms = list.missed_before_ms.max(self.lifetime.oldest_alive_ms(now_ms));
+                self.is_unsaved = true;
             }
-            present.extend(names_of(peer));
+            comparison.names.clear();
+            comparison.names.extend(names_of(peer));
+            comparison.is_full = peer.is_full;
         }
-        let has_peers = !(present.is_empty() && candidates.is_empty());
+        // One that has gone was linked for a part of the time since the last review.
+        for comparison in self.links.values_mut().chain(&mut gone) {
+            // A full peer does not take what comes.
+            let is_present = list.is_current(comparison.names.iter().copied()) && !comparison.is_full;
+            let newest = comparison.newest;
+            let is_confirmed = comparison.review(store, (log_end, now_ms, self.newest), !is_present);
+            if let Some(id) = newest.filter(|_| is_confirmed && !list.is_replaced) {
+                list.marker = Some(HalfId::of(&id));
+                self.is_unsaved |= id.created_ms > self.saved_marker_ms.saturating_add(self.lifetime.ttl_ms / 4);
+            }
+            confirmed.extend(comparison.names.iter().filter(|_| is_confirmed));
+            present.extend(comparison.names.iter().filter(|_| is_confirmed || is_present));
+        }
+        let has_peers = !peers.is_empty();
         self.is_unsaved |= std::mem::replace(&mut self.has_peers, has_peers) != has_peers;
-        self.is_unsaved |= has_peers && list.note_linked(present, log_end);
+        self.is_unsaved |= (has_peers || !gone.is_empty()) && list.note_linked(present, log_end);
+        self.is_unsaved |= list.note_confirmed(&confirmed, |_| CURRENT);
+        let behind = self.links.values().filter(|it| now_ms.abs_diff(it.confirmed_at_ms) > CONFIRMED_WITHIN_MS);
+        for unsure in behind.chain(&gone).filter(|it| it.confirmed < log_end) {
+            self.is_unsaved |= list.note_confirmed(&unsure.names, |it| it.min(unsure.confirmed));
+        }
         self.has_had_no_peer &= !has_peers;
-        self.candidates = candidates;
         self.save();
     }
 
-    /// Ends the doubt if one of these peers can. `loss` is that of this tick, and the pledge may be `lacking` some of it.
+    /// Ends the doubt if these peers can. `loss` is that of this tick, and the pledge may be `lacking` some of it.
     pub fn end_doubt(&mut self, peers: &[LinkedPeer], store: &Store, loss: Option<UnnamedLoss>, is_lacking: bool) {
-        let can_vouch = |name: u64| self.list.replicas.get(&name).is_some_and(|it| it.can_vouch);
+        if self.doubt.is_empty() {
+            return self.covered.clear();
+        }
+        let vouches = |name: &u64| self.list.replicas.get(name).map_or(Vouches::Not, |it| it.vouches);
         let names = |it: &LinkedPeer| names_of(it).chain(it.is_dialled.then_some(ANY_DIALLED));
-        if !self.doubt.is_empty() && peers.iter().filter(|it| it.is_covered).flat_map(names).any(can_vouch) {
+        let covered = peers.iter().filter(|it| it.is_covered).flat_map(names);
+        self.covered.extend(covered.clone().filter(|name| vouches(name) == Vouches::Together));
+        let mut together = self.list.replicas.iter().filter(|(_, it)| it.vouches != Vouches::Not);
+        let is_vouched_for = covered.into_iter().any(|name| vouches(&name) == Vouches::Alone)
+            || !self.covered.is_empty() && together.all(|(name, _)| self.covered.contains(name));
+        if is_vouched_for && self.list.marker.filter(|_| self.list.is_replaced).is_none_or(|it| is_back(store, it)) {
             info!("the pool has all that an earlier peer does, so its losses without IDs are no longer in doubt");
             loss.inspect(|loss| store.settle_loss(loss, is_lacking));
             self.forget_losses();
@@ -209,11 +208,15 @@ impl Replicas {
 
     /// The operator has given up the earlier pool.
     pub fn forget_losses(&mut self) {
-        self.is_unsaved |= std::mem::take(&mut self.list.is_replaced);
+        if self.list.is_replaced {
+            self.list.give_up_pool();
+            self.is_unsaved = true;
+        }
     }
 
     fn save(&mut self) {
         if std::mem::take(&mut self.is_unsaved) {
+            self.saved_marker_ms = self.list.marker.map_or(0, |it| it.slice.start_ms());
             self.writer.write(self.list.clone());
         }
     }
@@ -226,42 +229,20 @@ impl Drop for Replicas {
     }
 }
 
-/// That of its folder if it listens, and its pseudonym if it has dialled. Unlike its key, both outlast a restart.
-fn names_of(peer: &LinkedPeer) -> impl Iterator<Item = u64> + use<> {
-    let pseudonym = peer.pseudonym.map(|it| u128::from_le_bytes(it.0) as u64);
-    peer.folder.into_iter().chain(pseudonym).filter(|&name| name != ANY_DIALLED)
+/// Or has expired. One that has become void is not told from others, and leaves the doubt to the operator or to expiry.
+fn is_back(store: &Store, HalfId { slice, prefix }: HalfId) -> bool {
+    store.reader().has_expired(slice.start_ms())
+        || store.kept().find_by_prefix(slice, prefix).is_ok_and(|it| !it.is_empty())
 }
 
-impl List {
-    /// Something before this position is lost. Whoever is to vouch for that must vouch for any earlier loss too.
-    fn note_loss(&mut self, end: u64) {
-        let is_first = !self.is_replaced && self.found_at.is_none();
-        self.replicas.values_mut().for_each(|it| it.can_vouch = (is_first || it.can_vouch) && it.until >= end);
-    }
-
-    /// The node has a peer, and these replicas among them. Returns whether any replica has changed.
-    fn note_linked(&mut self, mut names: Vec<u64>, log_end: u64) -> bool {
-        let (mut has_changed, reach) = (false, std::mem::replace(&mut self.reach, log_end));
-        names.sort_unstable();
-        let is_away = |name: &u64| reach != log_end && names.binary_search(name).is_err();
-        for (_, replica) in self.replicas.iter_mut().filter(|(name, it)| it.until == CURRENT && is_away(name)) {
-            (replica.until, has_changed) = (reach, true);
-        }
-        for name in names {
-            let replica = self.replicas.entry(name).or_insert(Replica { until: 0, can_vouch: false });
-            has_changed |= std::mem::replace(&mut replica.until, CURRENT) != CURRENT;
-        }
-        let is_needed = self.is_replaced || self.found_at.is_some();
-        while self.replicas.len() > REPLICAS_MAX {
-            let least = self.replicas.iter().min_by_key(|(_, it)| (is_needed && it.can_vouch, it.until));
-            least.map(|(&name, _)| name).inspect(|name| _ = self.replicas.remove(name));
-        }
-        has_changed
-    }
+/// That of its folder if it listens, and its pseudonym if it has dialled. Unlike its key, both outlast a restart.
+fn names_of(peer: &LinkedPeer) -> impl Iterator<Item = u64> + Clone + use<> {
+    let pseudonym = peer.pseudonym.map(|it| u128::from_le_bytes(it.0) as u64);
+    peer.folder.into_iter().chain(pseudonym).filter(|&name| name != ANY_DIALLED)
 }
 
 /// Has a stopped node give up its earlier pool.
 pub(super) fn forget_losses(data_dir: &Path) -> io::Result<()> {
     let list = file::read(data_dir).filter(|list| list.is_replaced);
-    list.map_or(Ok(()), |list| file::write(data_dir, &List { is_replaced: false, ..list }))
+    list.map_or(Ok(()), |list| file::write(data_dir, &List { is_replaced: false, marker: None, ..list }))
 }

@@ -2,12 +2,15 @@
 //!
 //! An earlier time, or none, only makes the node slower to delete and to notice a clock that is behind.
 
-use std::time::Duration;
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 use tidewire_protocol::{Evidence, Saved, Stance, Testimony, TimeSource, Told};
 use tidewire_transaction::Lifetime;
 
 /// No working clock runs fast by a thousandth.
 const DRIFT_DIVISOR: u64 = 1000;
+/// A loss of power sets the time of a file back by no more.
+const WRITE_BACK_MS: u64 = 35_000;
 
 /// Carries the last run's times forward, as far as the downtime is known. The wall clock shows `wall_ms`.
 pub(super) fn add_downtime(saved: &mut Saved, lifetime: &Lifetime, wall_ms: u64) {
@@ -38,6 +41,25 @@ pub(super) fn add_least_downtime(saved: &mut Saved, least_ms: u64, wall_ms: u64)
             .filter(|it| matches!(it.source, TimeSource::Own | TimeSource::Uptime));
         own.map(|it| &mut it.time_ms).chain(&mut saved.time_ms).for_each(|it| *it = it.saturating_add(passed_ms));
     }
+}
+
+/// When the last run last wrote its pool's watermark. Call it before the pool is opened, which writes that too.
+pub(crate) fn last_synced_ms(data_dir: &Path) -> Option<u64> {
+    let about = std::fs::metadata(data_dir.join(crate::POOL_FOLDER).join(tidewire_store::WATERMARK)).ok()?;
+    Some(about.modified().ok()?.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
+}
+
+/// No client can have used a later stamp for anything that an earlier run has synced.
+///
+/// The record may be stale, and so may the time of a file. So it takes both to show that the last run ended before now.
+pub(crate) fn latest_stamp_ms(saved: &Saved, synced_ms: Option<u64>, lifetime: &Lifetime, now_ms: u64) -> u64 {
+    let Evidence { wall_ms, testimonies, age_ms, .. } = &saved.evidence;
+    let times = testimonies.iter().map(|it| it.time_ms).chain([*wall_ms]);
+    let recorded_ms =
+        saved.went_down_ms.map(|it| times.fold(it, u64::max).saturating_add(2 * Evidence::lag_max_ms(lifetime)));
+    let synced_ms = synced_ms.map(|it| it.saturating_add(if age_ms.is_some() { 0 } else { WRITE_BACK_MS }));
+    let ended_ms = recorded_ms.zip(synced_ms).map_or(u64::MAX, |(recorded_ms, synced_ms)| recorded_ms.max(synced_ms));
+    ended_ms.min(now_ms.max(saved.time_ms.unwrap_or(0))).saturating_add(2 * lifetime.max_clock_error_ms)
 }
 
 /// The earliest that it can be by the folder. The reckoning may be as far ahead as the clock, and then only peers know.

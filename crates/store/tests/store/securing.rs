@@ -64,3 +64,18 @@ fn a_start_tells_how_far_the_last_run_may_have_confirmed() {
     let store = open(&SimulatedDisk::holding(disk.image().after_power_loss(0.0, &mut seeded(0))), START_MS);
     assert!((confirmed.position + 1..=secured.position).contains(&store.confirmed_before()));
 }
+
+/// W1304.
+#[test]
+fn what_a_full_disk_has_refused_is_listed_until_it_is_written() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    fill(&mut store, START_MS, 2, 300);
+    sync(&store).unwrap();
+    disk.change_faults(|faults| faults.capacity = Some(0));
+    let refused = store.insert(&transaction(START_MS, 2, 300), START_MS);
+    assert!(sync(&store).is_err());
+    assert_eq!(store.refused_entries(), [refused]);
+    disk.change_faults(|faults| faults.capacity = None);
+    eventually("it is written", || store.refused_entries().is_empty());
+}

@@ -24,19 +24,21 @@ const LISTING_TIME: Duration = Duration::from_secs(2);
 /// Release 0.2.1 recorded a submission that had no receipt within so long.
 const UNRECORDED_MS: u64 = 3000;
 
-/// Returns this run's first head and book. A pool that has gone back is recorded as [replaced](set_aside).
+/// Returns this run's first head and book. A pool that has gone back is recorded as [replaced](set_aside), and the last that a
+/// replaced one had is returned too, if a peer has had it.
 pub(super) fn audit(
     place: &Place,
     store: &Store,
     record: &Record,
     clock: (&Lifetime, u64),
-) -> io::Result<(Head, Book)> {
+) -> io::Result<(Head, Book, Option<Entry>)> {
     let data_dir = &place.data_dir;
     check_note_of_stop(data_dir, store)?;
     let start = Start::new(store.reader(), record, clock);
     let head = Head {
         pool_tag: store.tag(),
         unsynced_in: None,
+        is_resting: false,
         identities: identities(data_dir),
         complete_before: start.log_end,
         awaited: Awaited::default(),
@@ -52,22 +54,13 @@ pub(super) fn audit(
         Found::Intact(old, book) => (old, *book),
         Found::Damaged => {
             error!("`{}` is damaged, so no peer is known to hold any of the pool", file::NAME);
-            return Ok((head, start.book_of_all_from(Slice(0))));
+            return Ok((head, start.book_of_all_from(Slice(0)), None));
         }
         // The last run, if there was one, kept no pledge.
         Found::Nothing if record.has_had_peers => {
-            let first = Stray::first_slice_of(&record.saved.strays);
-            let mut book = first.map(|first| start.book_of_all_from(first)).unwrap_or_default();
-            // Its list has no imports, and lacks the last submissions before a crash.
-            let recorded_ms = record.saved.evidence.wall_ms.min(record.saved.went_down_ms.unwrap_or(0));
-            let last_ms = (!data_dir.join(file::NAME).exists())
-                .then(|| start.last_admitted_ms().max(recorded_ms).saturating_sub(UNRECORDED_MS));
-            if let Some(time_ms) = cut_off_since_ms(&record.saved.evidence, clock.0).into_iter().chain(last_ms).min() {
-                start.pledge_all_in(&mut book, store, start.position_at(time_ms)..store.confirmed_before());
-            }
-            return Ok((head, book));
+            return Ok((head, start.book_after_0_2_1(data_dir, store, record, clock.0), None));
         }
-        Found::Nothing => return Ok((head, start.book_of_all_from(Slice(0)))),
+        Found::Nothing => return Ok((head, start.book_of_all_from(Slice(0)), None)),
     };
 
     let (pool, is_same_file) = (&start.pool, old.identities[0] == head.identities[0]);
@@ -90,6 +83,11 @@ pub(super) fn audit(
     }
 
     let is_replaced = is_another || has_gone_back;
+    let is_pledged = |entry: &Entry| {
+        book.rows.iter().any(|row| row.entry.id == entry.id && !row.is_delivered)
+            || book.spans.iter().any(|it| it.includes(entry))
+    };
+    let marker = old.last.filter(|last| is_replaced && !is_pledged(last));
     let deleted = start.find_rows(&mut book, if is_replaced { Loss::Vanished } else { Loss::Damaged }, is_another);
     if is_replaced {
         start.doubt_the_rest(&mut book, may_lag.then_some(old.complete_before), is_another);
@@ -108,7 +106,8 @@ pub(super) fn audit(
     // A pool that has gone back unnoticed goes on from an earlier position.
     let held = old.held.pieces().filter(|_| !is_replaced).map(|(slices, before)| (slices, before.min(start.log_end)));
     let has_imported = old.has_imported && !is_replaced;
-    Ok((Head { last, filed_before: old.filed_before, unfiled, has_imported, held: held.collect(), ..head }, book))
+    let head = Head { last, filed_before: old.filed_before, unfiled, has_imported, held: held.collect(), ..head };
+    Ok((head, book, marker))
 }
 
 impl Head {
@@ -125,14 +124,14 @@ impl Head {
 
     /// Whether it may lack the last OKs of its run, as after a loss of power.
     pub fn may_lag(&self, boot: Option<u32>, is_same_file: bool) -> bool {
-        self.unsynced_in.is_some_and(|it| Some(it) != boot || !is_same_file)
+        self.unsynced_in.is_some_and(|it| Some(it) != boot && !self.is_resting || !is_same_file)
     }
 
     /// Whether a log that goes on beyond it may have had OKs there. It is written ahead of the log, so a kill leaves none.
     ///
     /// On one volume, a loss of power in a run without OKs leaves some, and so did any crash of release 0.3.0.
     pub fn may_have_gone_back(&self, place: &Place, is_same_file: bool) -> bool {
-        !is_same_file || self.boot.is_some() && (place.is_apart || self.boot == place.boot)
+        !is_same_file || self.boot.is_some() && (place.is_apart || self.boot == place.boot || self.is_resting)
     }
 }
 
@@ -176,6 +175,25 @@ impl Start {
         book.add_span(Span { slices: all.slices.start.max(first)..all.slices.end, ..all });
         // This lasts only if the folder shows an earlier pool.
         book.doubt(Loss::Vanished, self.any_stamp.clone());
+        book
+    }
+
+    /// That release's list of unconfirmed submissions has no imports, and lacks the last submissions before a crash.
+    fn book_after_0_2_1(
+        &self,
+        data_dir: &Path,
+        store: &Store,
+        Record { saved, .. }: &Record,
+        lifetime: &Lifetime,
+    ) -> Book {
+        let first = Stray::first_slice_of(&saved.strays);
+        let mut book = first.map(|first| self.book_of_all_from(first)).unwrap_or_default();
+        let recorded_ms = saved.evidence.wall_ms.min(saved.went_down_ms.unwrap_or(0));
+        let last_ms = (!data_dir.join(file::NAME).exists())
+            .then(|| self.last_admitted_ms().max(recorded_ms).saturating_sub(UNRECORDED_MS));
+        if let Some(time_ms) = cut_off_since_ms(&saved.evidence, lifetime).into_iter().chain(last_ms).min() {
+            self.pledge_all_in(&mut book, store, self.position_at(time_ms)..store.confirmed_before());
+        }
         book
     }
 

@@ -17,6 +17,7 @@ use crate::state::small_file;
 /// Release 0.2.1 overwrites this file with a line of text when it stops. So a run of that leaves no outdated pledge behind.
 pub(in crate::state) const NAME: &str = "state.pool-end";
 const HEAD_SIZE: usize = 512;
+const AWAITED_FIELDS_SIZE: usize = 16;
 const VERSION: u8 = 1;
 const ROW_SIZE: usize = TransactionId::SIZE + 13;
 /// Rows that have expired stay in the file until they take half of it, and so much more.
@@ -32,6 +33,8 @@ pub(super) struct Head {
     pub pool_tag: u32,
     /// The boot during which OKs have been given without a sync of this file, if any have.
     pub unsynced_in: Option<u32>,
+    /// It has had all of those since, and no further OK is given before it is synced without this.
+    pub is_resting: bool,
     /// What tells this very file, and the pool's watermark, from copies of them.
     pub identities: [u32; 2],
     /// All that lies before this position, and has had an OK, has been entered.
@@ -190,6 +193,7 @@ fn encode_head(head: &Head, (size, checksum): (u64, u32), books: [&Book; 2], awa
     bytes.put_u64(awaited.0);
     bytes.put_u32(awaited.1.len() as u32);
     bytes.put_u32(crc32fast::hash(awaited.1));
+    bytes.put_u8(head.is_resting.into());
     assert!(bytes.len() <= HEAD_SIZE, "an outline is small");
     bytes.resize(HEAD_SIZE, 0);
     let own_checksum = crc32fast::hash(&bytes[4..]);
@@ -203,7 +207,7 @@ fn put_additions(bytes: &mut Vec<u8>, head: &Head, books: [&Book; 2]) {
     bytes.put_u32(head.boot.unwrap_or(0));
     bytes.put_u32(head.unfiled);
     books.iter().for_each(|book| put_optional_span(bytes, &book.sought));
-    let pieces = Vec::from_iter(head.held.widest(PIECES_MAX).pieces());
+    let pieces = head.held.widest(PIECES_MAX);
     bytes.put_u8(pieces.len() as u8);
     for (slices, before) in pieces {
         put_range(bytes, slices.start.0..slices.end.0);
@@ -278,6 +282,7 @@ fn decode(bytes: &[u8]) -> Option<Found> {
         filed_before: Slice(fields.get_u64()),
         last: if fields.get_u8() == 1 { Some(take_entry(&mut fields)?) } else { None },
         awaited: Awaited::default(),
+        is_resting: false,
         boot: None,
         unfiled: 0,
         has_imported: false,
@@ -295,7 +300,9 @@ fn decode(bytes: &[u8]) -> Option<Found> {
         head.held =
             pieces.map(|_| Some((take_slices(&mut fields)?, fields.try_get_u64().ok()?))).collect::<Option<_>>()?;
         head.has_imported = fields.try_get_u8().ok()? == 1;
-        head.awaited = exact.and_then(|book| take_awaited(fields, &rest[book.len()..])).unwrap_or_default();
+        let awaited = fields.split_off(..AWAITED_FIELDS_SIZE)?;
+        head.awaited = exact.and_then(|book| take_awaited(awaited, &rest[book.len()..])).unwrap_or_default();
+        head.is_resting = fields.try_get_u8().ok()? == 1;
     } else {
         // Release 0.3.0 kept there what had had no OK.
         book.delivered = None;

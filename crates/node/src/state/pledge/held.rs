@@ -21,7 +21,7 @@ impl Held {
         self.0.insert(slices, before);
         self.0.extend(better);
         if self.0.len() > PIECES_MAX {
-            *self = self.widest(PIECES_MAX / 2);
+            *self = Self::from_iter(self.widest(PIECES_MAX / 2));
         }
     }
 
@@ -64,7 +64,7 @@ impl Held {
     }
 
     /// No more than so many pieces. Neighbours become one, by the lesser of their positions, before any is left out.
-    pub fn widest(&self, count: usize) -> Self {
+    pub fn widest(&self, count: usize) -> Vec<(Range<Slice>, u64)> {
         let (mut pieces, width) = (Vec::from_iter(self.pieces()), |it: &Range<Slice>| it.end.0 - it.start.0);
         while pieces.len() > count {
             let joints = (1..pieces.len()).filter(|&at| pieces[at - 1].0.end == pieces[at].0.start);
@@ -76,7 +76,7 @@ impl Held {
                 pieces.truncate(count);
             }
         }
-        Self::from_iter(pieces)
+        pieces
     }
 }
 

@@ -7,7 +7,7 @@
 //! What the pool lacks is in [`Doubt`], here and at the node's peers.
 //!
 //! Its rows follow the pool's sync, so a crash never leaves it naming what the pool lacks. It has a sync of its own before each OK
-//! only if the pool is on another volume. On one volume it is synced within a second. All that lies beyond it in the log
+//! only if the pool is on another volume. On one volume it is synced within a second, and before the first OK after a rest. All that lies beyond it in the log
 //! counts as pledged, since it may have been set back by a loss of power, or with its folder. So that this makes no letters of peers'
 //! payments after a kill, it says ahead of each write to the log which of those are [awaited](file::Awaited).
 //!
@@ -73,7 +73,10 @@ pub(crate) struct Pledge {
     threads: Vec<JoinHandle<()>>,
     /// What an import is about to send, and knows that a peer had, in two generations.
     delivered: [HashSet<TransactionId>; 2],
-    newest: Option<Entry>,
+    /// The last that the pool has admitted.
+    pub newest: Option<Entry>,
+    /// If this start has found the pool replaced, and a peer has had that.
+    pub last_of_former_pool: Option<Entry>,
 }
 
 /// Where the pledge and the letters are kept.
@@ -136,6 +139,8 @@ struct News {
     gives_up_losses: bool,
     /// See [`Head::has_imported`].
     has_imported: bool,
+    /// The next OK needs a sync of the pledge.
+    is_resting: bool,
     is_hurried: bool,
     is_closing: bool,
 }
@@ -192,7 +197,7 @@ impl Pledge {
         (is_first, now_ms): (bool, u64),
     ) -> io::Result<(Self, Upkeep, SetAside)> {
         let lifetime = &config.relay.lifetime;
-        let (mut head, book) = audit::audit(&place, store, record, (lifetime, now_ms))?;
+        let (mut head, book, last_of_former_pool) = audit::audit(&place, store, record, (lifetime, now_ms))?;
         let may_matter = is_first || !book.outline().vanished.is_empty() || book.sought.is_some();
         let set_aside =
             if may_matter { SetAside::find(&place.data_dir, lifetime, now_ms) } else { SetAside::default() };
@@ -215,7 +220,8 @@ impl Pledge {
         upkeep.round(Instant::now());
         let weak = Arc::downgrade(&shared);
         store.before_each_write(move || weak.upgrade().iter().for_each(|shared| shared.keep_ahead_of_the_log()));
-        Ok((Self { shared, threads: Vec::new(), delivered: Default::default(), newest: None }, upkeep, set_aside))
+        let (threads, delivered, newest) = Default::default();
+        Ok((Self { shared, threads, delivered, newest, last_of_former_pool }, upkeep, set_aside))
     }
 
     /// The last run's claim, with all that it has given an OK for since that was saved, and that no peer had confirmed.
@@ -237,6 +243,10 @@ impl Pledge {
             let mut news = self.shared.news.lock();
             news.cover(entry.id.slice());
             news.taken.push(row);
+            if std::mem::take(&mut news.is_resting) {
+                news.is_hurried = true;
+                self.shared.upkeep_bell.notify_one();
+            }
         } else {
             self.shared.relayed_end.store(entry.position + 1, Release);
         }
@@ -288,6 +298,11 @@ impl Pledge {
     pub fn has_any_in(&self, slices: &Range<Slice>) -> bool {
         let pledged = &self.shared.news.lock().pledged;
         pledged.start < slices.end && slices.start < pledged.end
+    }
+
+    /// Whether a submission that has had no OK lies there.
+    pub fn awaits(&self, position: u64) -> bool {
+        self.shared.news.lock().taken.binary_search_by_key(&position, |row| row.entry.position).is_ok()
     }
 
     /// Has the upkeep make its next round at once.
@@ -397,6 +412,7 @@ impl News {
             waiting,
             gives_up_losses,
             has_imported,
+            is_resting: true,
             is_hurried,
             is_closing,
         }
@@ -449,7 +465,9 @@ impl Shared {
             // The new rows may no longer be the last.
             writer.file.note_outdated();
         }
-        writer.write_for_ok(count, is_any_old)
+        let outcome = writer.write_for_ok(count, is_any_old);
+        writer.sort_in(count);
+        outcome
     }
 
     /// Says that the pledge is complete up to the log's end, but for what waits for a sync. If it `lists`, that is awaited.

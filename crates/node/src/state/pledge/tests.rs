@@ -295,6 +295,26 @@ fn a_repeat_that_an_earlier_head_has_taken_for_a_peers_is_never_awaited_and_so_h
     assert_eq!(Vec::from_iter(entries.iter().map(|it| head.passes_over(it))), [false, true, false, true]);
 }
 
+/// T1487.
+#[test]
+fn after_a_rest_a_loss_of_power_cannot_have_taken_an_ok_and_the_next_ok_ends_that_first() {
+    let (mut run, all) = (Run::new(), payments(0..2));
+    let may_lag = |run: &Run| {
+        let _unwritten = run.pledge.shared.writer.lock();
+        let Found::Intact(head, _) = file::read(&ReadOnly::unlocked(run.folder.path()), true) else {
+            panic!("damaged")
+        };
+        assert!(head.may_lag(head.boot, false), "a copy may be from before any later OK");
+        head.may_lag(head.boot.map(|boot| !boot), true)
+    };
+    for payment in all.chunks(1) {
+        let began = Instant::now();
+        run.accept(payment);
+        assert!(may_lag(&run) || began.elapsed() > Duration::from_secs(2));
+        eventually(|| !may_lag(&run));
+    }
+}
+
 /// W1214.
 #[test]
 fn what_an_import_knows_to_be_delivered_is_no_dead_letter_however_much_it_is() {
@@ -436,4 +456,35 @@ fn a_comparison_narrows_a_span_only_by_what_it_has_covered() {
         assert_eq!(book.spans.first().map_or(0..0, |it| it.slices.start.0..it.slices.end.0), left);
         assert!(book.has_losses());
     }
+}
+
+/// That release wrote these files, and was killed. It had three dead letters, ten payments that its peer had, and then four others.
+#[test]
+fn a_folder_of_0_3_0_opens_whole_with_its_pledge_and_its_letters() {
+    let (folder, written) = (tempfile::tempdir().unwrap(), Path::new("src/state/pledge/tests/0.3.0"));
+    for part in ["", POOL_FOLDER] {
+        fs::create_dir_all(folder.path().join(part)).unwrap();
+        for file in fs::read_dir(written.join(part)).unwrap().map(Result::unwrap).filter(|it| it.path().is_file()) {
+            fs::copy(file.path(), folder.path().join(part).join(file.file_name())).unwrap();
+        }
+    }
+    let mut config = Config::local(folder.path());
+    config.relay.lifetime = tidewire_transaction::Lifetime { ttl_ms: 20_000, max_clock_error_ms: 2_000 };
+    let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
+    let store = Store::open(&folder.path().join(POOL_FOLDER), limits, 0).unwrap();
+    let record = Record { has_had_peers: true, ..Record::default() };
+    let (pledge, _) = Pledge::open(&config, &store, &record, (false, NOW_MS)).unwrap();
+    let (mut run, mut held) = (Run { pledge, store, folder }, Vec::new());
+    eventually(|| {
+        held.clear();
+        run.store.visit_log(0, |entry| (held.push(entry.id), true).1) == tidewire_store::Reached::End
+    });
+    assert!(run.store.reader().stats().damage_found == 0 && !run.has_alarm() && run.pledge.doubt().ids.is_empty());
+    // The pool has yet to delete the first three.
+    assert_eq!((held.len(), run.pledge.dead_letters()), (17, (3, 0)));
+    let letters = BTreeSet::from_iter(run.expire(NO_SLICES, false).iter().map(|it| *it.id()));
+    assert_eq!(
+        (letters, run.pledge.dead_letters()),
+        ([&held[..3], &held[13..]].concat().into_iter().collect(), (7, 0))
+    );
 }

@@ -13,12 +13,16 @@ use super::book::{Book, Loss};
 use super::expiring::Filing;
 use super::file::Head;
 use super::losses::LossWatch;
+use super::writer::Writer;
 use super::{Doubt, NO_SLICE, NO_SLICES, Room, Shared, hull};
 use crate::state::SetAside;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 /// A loss of power leaves the pledge at most about so far behind.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Without an OK for so long, the pledge rests. A loss of power then leaves no doubt whether it is complete.
+const REST_AFTER: Duration = Duration::from_secs(2);
 
 pub(super) struct Upkeep {
     shared: Arc<Shared>,
@@ -29,6 +33,8 @@ pub(super) struct Upkeep {
     /// The last that this thread has written.
     written: Option<Head>,
     sync_at: Instant,
+    /// When a round last found that an OK had been given, or was awaited.
+    busy_at: Instant,
     /// The head's `filed_before` and `unfiled`, as of the last sync.
     filed: (Slice, u32),
     /// The same `unfiled`, as of the last save that has failed.
@@ -49,6 +55,7 @@ impl Upkeep {
             losses,
             written: None,
             sync_at,
+            busy_at: sync_at,
             filed: (Slice(0), 0),
             unrecorded: 0,
             waiting: None,
@@ -99,7 +106,7 @@ impl Upkeep {
         let mut writer = self.shared.writer.lock();
         self.shared.apply_signs(&mut writer);
         self.shared.catch_up(&mut writer.head, true);
-        writer.head.unsynced_in = None;
+        (writer.head.unsynced_in, writer.head.is_resting) = (None, false);
         writer.head.unfiled = writer.head.unfiled.min(self.filing.folder.unwritten_count());
         writer.disarm();
         // If this fails or is lost, the next start takes the stop for a crash.
@@ -182,12 +189,26 @@ impl Upkeep {
         }
     }
 
+    /// Returns whether to arm it while a first OK waits for the pool's syncs anyway, and whether it has come to rest.
+    fn follow_the_clients(&mut self, writer: &mut Writer, now: Instant) -> (bool, bool) {
+        let mut news = self.shared.news.lock();
+        let is_awaited = !news.taken.is_empty() || !news.repeats.is_empty();
+        if std::mem::take(&mut writer.has_had_ok) || is_awaited {
+            self.busy_at = now;
+        }
+        let rests = now.saturating_duration_since(self.busy_at) >= REST_AFTER && writer.rest();
+        news.is_resting |= rests;
+        (is_awaited && !writer.is_armed && !writer.is_apart, rests)
+    }
+
     fn save(&mut self, now: Instant) {
-        let mut writer = self.shared.writer.lock();
+        let shared = self.shared.clone();
+        let mut writer = shared.writer.lock();
         let filed = (writer.head.filed_before, writer.head.unfiled);
-        let is_due = now >= self.sync_at || filed != self.filed;
-        let mut outcome = Ok(());
-        if self.written.as_ref() != Some(&writer.head) || writer.file.is_outdated() {
+        let (arms, rests) = self.follow_the_clients(&mut writer, now);
+        let (is_due, failures) = (now >= self.sync_at || filed != self.filed || arms || rests, writer.failures);
+        let mut outcome = if arms { writer.allow_oks() } else { Ok(()) };
+        if outcome.is_ok() && (arms || self.written.as_ref() != Some(&writer.head) || writer.file.is_outdated()) {
             outcome = if self.written.is_none() { writer.identify() } else { Ok(()) }.and_then(|()| writer.write(0));
             self.written = outcome.is_ok().then(|| writer.head.clone());
         }
@@ -196,10 +217,12 @@ impl Upkeep {
             // No OK waits for this sync.
             drop(writer);
             outcome = file.and_then(|file| file.sync());
+            let mut writer = self.shared.writer.lock();
             match outcome {
                 Ok(()) => (self.sync_at, self.filed) = (now + SYNC_INTERVAL, filed),
-                Err(_) => self.shared.writer.lock().disarm(),
+                Err(_) => writer.disarm(),
             }
+            writer.is_armed |= arms && writer.failures == failures;
         }
         if outcome.is_err() && filed.1 > std::mem::replace(&mut self.unrecorded, filed.1) {
             error!(count = filed.1, "dead letters are only in memory, and a restart could not even count them");

@@ -14,6 +14,7 @@ pub(super) struct Writer {
     data_dir: PathBuf,
     pub file: PledgeFile,
     pub head: Head,
+    /// Its rows are in the order of the log.
     pub book: Book,
     /// Of the book, or of a little more.
     pub outline: Book,
@@ -25,10 +26,14 @@ pub(super) struct Writer {
     /// The positions that have lately had a receipt, each list in order. No comparison may have covered those yet.
     receipted: [Vec<u64>; 2],
     /// The pool is on another volume.
-    is_apart: bool,
+    pub is_apart: bool,
     /// The disk has a head of this run's that allows for OKs.
     pub is_armed: bool,
     pub is_synced: bool,
+    /// One has been given since the upkeep last looked.
+    pub has_had_ok: bool,
+    /// How often it has been [disarmed](Self::disarm).
+    pub failures: u64,
 }
 
 impl Writer {
@@ -48,21 +53,25 @@ impl Writer {
             is_apart,
             is_armed,
             is_synced,
+            has_had_ok: false,
+            failures: 0,
         }
     }
 
     /// Adds these to the book. Returns whether that is due to be [tidied](Self::apply).
     pub fn enter(&mut self, rows: impl Iterator<Item = Row>) -> bool {
+        let mut is_any_expired = false;
         for row in rows {
             self.book.rows.push(row);
             self.accepted.add(&row.entry);
             self.outline.fold_in(&row);
             self.note_synced(row.entry);
             self.added += 1;
-            // Otherwise a later start would drop it.
-            if row.entry.id.slice() < self.head.expired_before {
-                self.note_change();
-            }
+            is_any_expired |= row.entry.id.slice() < self.head.expired_before;
+        }
+        // Otherwise a later start would drop it.
+        if is_any_expired {
+            self.note_change();
         }
         self.added >= ROWS_MAX / 2
     }
@@ -78,18 +87,22 @@ impl Writer {
         repeats.retain(|row| row.is_delivered || !self.book.spans.iter().any(|span| span.includes(&row.entry)));
         repeats.sort_unstable_by_key(|row| row.entry.position);
         repeats.dedup();
-        let Some(positions) =
-            repeats.first().zip(repeats.last()).map(|(it, last)| it.entry.position..=last.entry.position)
-        else {
-            return repeats;
-        };
-        let mut is_listed = vec![false; repeats.len()];
-        for row in self.book.rows.iter().filter(|row| positions.contains(&row.entry.position) && row.loss.is_none()) {
-            if let Ok(at) = repeats.binary_search_by_key(&row.entry.position, |it| it.entry.position) {
-                is_listed[at] |= repeats[at].is_delivered || !row.is_delivered;
-            }
-        }
-        repeats.into_iter().zip(is_listed).filter(|(_, is_listed)| !is_listed).map(|(row, _)| row).collect()
+        repeats.retain(|repeat| {
+            let rest =
+                &self.book.rows[self.book.rows.partition_point(|it| it.entry.position < repeat.entry.position)..];
+            let mut same = rest.iter().take_while(|it| it.entry.position == repeat.entry.position);
+            !same.any(|row| row.loss.is_none() && (repeat.is_delivered || !row.is_delivered))
+        });
+        repeats
+    }
+
+    /// Puts the last so many rows in their places, once the file has them.
+    pub fn sort_in(&mut self, count: usize) {
+        let (rows, position) = (&mut self.book.rows, |row: &Row| row.entry.position);
+        let (old, new) = rows.split_at(rows.len().saturating_sub(count));
+        let first = new.iter().map(position).min().unwrap_or(u64::MAX);
+        let from = old.partition_point(|row| position(row) <= first);
+        rows[from..].sort_by_key(position);
     }
 
     /// Whether a peer is known to have synced this.
@@ -124,6 +137,7 @@ impl Writer {
 
     /// The book has changed in some other way than by new rows. The next write has that.
     pub fn note_change(&mut self) {
+        self.book.rows.sort_by_key(|row| row.entry.position);
         (self.outline, self.head.expired_before) = (self.book.outline(), Slice(0));
         self.file.note_outdated();
     }
@@ -131,17 +145,33 @@ impl Writer {
     pub fn write_for_ok(&mut self, new_rows: usize, needs_sync: bool) -> io::Result<()> {
         let was_armed = std::mem::take(&mut self.is_armed);
         let must_sync = needs_sync || !was_armed || self.is_apart;
-        if !was_armed && !self.is_apart {
-            // Where no boot is known, this is none that a later start could take for its own.
-            self.head.unsynced_in = Some(self.head.boot.unwrap_or(0));
-            self.identify().inspect_err(|_| self.file.note_outdated())?;
+        if !was_armed {
+            self.allow_oks()?;
         }
         self.write(new_rows)?;
         if must_sync {
             self.sync()?;
         }
-        self.is_armed = true;
+        (self.is_armed, self.has_had_ok) = (true, true);
         Ok(())
+    }
+
+    /// Makes a head that arms it, once that is synced.
+    pub fn allow_oks(&mut self) -> io::Result<()> {
+        if !self.is_apart {
+            // Where no boot is known, this is none that a later start could take for its own.
+            (self.head.unsynced_in, self.head.is_resting) = (Some(self.head.boot.unwrap_or(0)), false);
+            self.identify().inspect_err(|_| self.file.note_outdated())?;
+        }
+        self.is_synced = false;
+        Ok(())
+    }
+
+    /// Has a start after a loss of power know that it lacks no OK. Returns whether that is news.
+    pub fn rest(&mut self) -> bool {
+        let is_news = !self.is_apart && std::mem::take(&mut self.is_armed);
+        self.head.is_resting |= is_news;
+        is_news
     }
 
     /// Unless any rows `stay`, this costs no more than a head.
@@ -163,7 +193,7 @@ impl Writer {
     /// The next OK writes and syncs all of it.
     pub fn disarm(&mut self) {
         self.file.note_outdated();
-        self.is_armed = false;
+        (self.is_armed, self.failures) = (false, self.failures + 1);
     }
 
     /// Either file may be new.

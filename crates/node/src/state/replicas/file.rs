@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use tracing::{debug, error};
 
-use super::{List, Replica};
+use super::{HalfId, List, Replica, Slice, Vouches};
 use crate::state::{second_copy, small_file};
 
 pub(in crate::state) const NAME: &str = "replicas";
@@ -27,29 +27,29 @@ pub(super) fn read(data_dir: &Path) -> Option<List> {
 fn parse(text: &str) -> Option<List> {
     let numbers = |line: &str| line.split(' ').map(|it| u64::from_str_radix(it, 16).ok()).collect::<Option<Vec<_>>>();
     let mut lines = text.lines().map(numbers);
-    let [tag, marked_at, is_replaced, is_damaged, found_at, reach, missed_before_ms] =
-        lines.next()??.try_into().ok()?;
+    let own = lines.next()??;
+    let [tag, marked_at, is_replaced, is_damaged, found_at, reach, missed_before_ms, ref marker @ ..] = own[..] else {
+        return None;
+    };
+    let marker =
+        <[u64; 2]>::try_from(marker).ok().map(|it| HalfId { slice: Slice(it[0]), prefix: it[1].to_be_bytes() });
     let replica = |line: Option<Vec<u64>>| {
-        let [name, until, can_vouch] = line?.try_into().ok()?;
-        Some((name, Replica { until, can_vouch: can_vouch == 1 }))
+        let [name, until, confirmed, vouches] = line?.try_into().ok()?;
+        let vouches = [Vouches::Not, Vouches::Alone, Vouches::Together].into_iter().find(|&it| it as u64 == vouches)?;
+        Some((name, Replica { until, confirmed, vouches }))
     };
     let (replicas, found_at) = (lines.map(replica).collect::<Option<_>>()?, (is_damaged == 1).then_some(found_at));
-    Some(List { pool: (tag, marked_at), is_replaced: is_replaced == 1, found_at, reach, missed_before_ms, replicas })
+    let (pool, is_replaced) = ((tag, marked_at), is_replaced == 1);
+    Some(List { pool, is_replaced, marker, found_at, reach, missed_before_ms, replicas })
 }
 
 pub(super) fn write(data_dir: &Path, list: &List) -> io::Result<()> {
-    let List { pool, is_replaced, found_at, reach, missed_before_ms, replicas } = list;
+    let &List { pool, is_replaced, marker, found_at, reach, missed_before_ms, ref replicas } = list;
     let line = |numbers: &[u64]| Vec::from_iter(numbers.iter().map(|it| format!("{it:x}"))).join(" ") + "\n";
-    let own = [
-        pool.0,
-        pool.1,
-        (*is_replaced).into(),
-        found_at.is_some().into(),
-        found_at.unwrap_or(0),
-        *reach,
-        *missed_before_ms,
-    ];
-    let rest = replicas.iter().map(|(&name, it)| line(&[name, it.until, it.can_vouch.into()]));
+    let mut own = vec![pool.0, pool.1, is_replaced.into(), found_at.is_some().into(), found_at.unwrap_or(0), reach];
+    own.push(missed_before_ms);
+    own.extend(marker.iter().flat_map(|it| [it.slice.0, u64::from_be_bytes(it.prefix)]));
+    let rest = replicas.iter().map(|(&name, it)| line(&[name, it.until, it.confirmed, it.vouches as u64]));
     small_file::replace(
         &data_dir.join(NAME),
         &second_copy::sealed(&String::from_iter([line(&own)].into_iter().chain(rest))),

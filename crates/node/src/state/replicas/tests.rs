@@ -18,10 +18,16 @@ struct Run {
 
 impl Run {
     fn open(folder: TempDir) -> Self {
+        Self::open_after(folder, None)
+    }
+
+    /// The pledge has found the pool replaced, and that had this.
+    fn open_after(folder: TempDir, last: Option<TransactionId>) -> Self {
         let Config { max_pool_size: max_size, relay, .. } = Config::local(folder.path());
         let limits = tidewire_store::Config { max_size, lifetime: relay.lifetime };
         let store = Store::open(&folder.path().join(POOL_FOLDER), limits, NOW_MS).unwrap();
-        let replicas = Replicas::open(folder.path(), &store, &Record::default(), (&relay.lifetime, NOW_MS)).unwrap();
+        let replicas =
+            Replicas::open(folder.path(), &store, (&Record::default(), last), (&relay.lifetime, NOW_MS)).unwrap();
         Self { replicas, log_end: store.reader().end().position() + 1, store, folder }
     }
 
@@ -138,4 +144,41 @@ fn a_newcomer_has_missed_what_had_expired_when_it_came_and_a_replica_that_is_bac
     run.replicas.review_peers(&[peer(OLD), peer(OTHER)], &run.store, later);
     let replicas = run.restart(|_| {}).replicas;
     assert!(replicas.has_newcomer_without(NOW_MS) && !replicas.has_newcomer_without(NOW_MS + 2000));
+}
+
+/// W1506.
+#[test]
+fn one_that_left_before_the_last_was_confirmed_vouches_only_with_the_others_that_were_linked_then() {
+    for is_other_confirmed in [false, true] {
+        let mut run = Run::fed_by(OLD);
+        run.tick(&[OLD, OTHER]);
+        run.admit(100..110);
+        run.replicas.review_peers(&[peer(OLD), peer(OTHER)], &run.store, (run.log_end, NOW_MS));
+        is_other_confirmed.then(|| run.tick(&[OTHER]));
+        run.tick(&[]);
+        let mut run = run.restart(cut_the_log);
+        assert!(run.tick(&[OLD]));
+        let mut run = run.restart(|_| {});
+        assert_eq!(run.tick(&[OTHER]), !is_other_confirmed);
+        assert!(!run.tick(&[OLD]));
+    }
+}
+
+/// W1483.
+#[test]
+fn no_replica_vouches_for_a_whole_pool_until_the_last_that_it_had_is_back() {
+    for (is_from_pledge, is_back) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut run, last) = (Run::fed_by(OLD), Transaction::new(NOW_MS, &[], b"last").unwrap());
+        run.replicas.newest = (!is_from_pledge).then_some(*last.id());
+        run.tick(&[OLD]);
+        let Run { replicas, store, folder, .. } = run;
+        drop((replicas, store));
+        fs::rename(folder.path().join(POOL_FOLDER), folder.path().join("pool.1")).unwrap();
+        let mut run = Run::open_after(folder, is_from_pledge.then_some(*last.id())).restart(|_| {});
+        is_back.then(|| run.store.insert(&last, NOW_MS));
+        // That pool has been moved at the real time.
+        run.replicas.review_losses(&run.store, 0);
+        run.replicas.end_doubt(&[peer(OLD)], &run.store, None, false);
+        assert_eq!(run.replicas.list.is_replaced, !is_back);
+    }
 }

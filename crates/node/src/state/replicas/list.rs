@@ -1,0 +1,101 @@
+//! What the node keeps of its replicas, and which of them can vouch for a loss.
+
+use std::collections::BTreeMap;
+use tidewire_protocol::wire::HalfId;
+
+/// Those that left first make room.
+const REPLICAS_MAX: usize = 1024;
+/// Beyond every position.
+pub(super) const CURRENT: u64 = u64::MAX;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct List {
+    /// The pool's tag, and when it was last marked as having vanished.
+    pub pool: (u64, u64),
+    /// The pool has taken the place of another, and may lack something of that.
+    pub is_replaced: bool,
+    /// One that a replica has had, and as late a one as is known. It stays that of the other pool while that is in doubt.
+    pub marker: Option<HalfId>,
+    /// Where the last unproven damage was found.
+    pub found_at: Option<u64>,
+    /// Where the log ended when the node last had a peer.
+    pub reach: u64,
+    /// What is stamped earlier had expired when a peer last came that was no current replica.
+    pub missed_before_ms: u64,
+    /// By each of their [names](super::names_of).
+    pub replicas: BTreeMap<u64, Replica>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Replica {
+    /// It has had all before this position that any peer had.
+    pub until: u64,
+    /// Unless it was behind, which comparisons have ruled out only before this one.
+    pub confirmed: u64,
+    pub vouches: Vouches,
+}
+
+pub(super) const NEW: Replica = Replica { until: 0, confirmed: CURRENT, vouches: Vouches::Not };
+
+/// For what is in doubt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Vouches {
+    Not,
+    Alone,
+    Together,
+}
+
+impl List {
+    pub fn give_up_pool(&mut self) {
+        (self.is_replaced, self.marker) = (false, None);
+    }
+
+    pub fn is_current(&self, mut names: impl Iterator<Item = u64>) -> bool {
+        names.any(|name| self.replicas.get(&name).is_some_and(|it| it.until == CURRENT))
+    }
+
+    /// Something before this position is lost. Whoever is to vouch for that must vouch for any earlier loss too.
+    pub fn note_loss(&mut self, end: u64) {
+        let is_first = !self.is_replaced && self.found_at.is_none();
+        let unsure = self.replicas.values().filter(|it| it.until >= end && it.confirmed < end && is_first);
+        let unsure_from = unsure.map(|it| it.confirmed).min().unwrap_or(CURRENT);
+        for it in self.replicas.values_mut() {
+            it.vouches = match it.until.min(it.confirmed) >= end {
+                true if is_first || it.vouches == Vouches::Alone => Vouches::Alone,
+                false if it.until > unsure_from => Vouches::Together,
+                _ => Vouches::Not,
+            };
+        }
+    }
+
+    /// Returns whether that is news of any replica with these names.
+    pub fn note_confirmed(&mut self, names: &[u64], change: impl Fn(u64) -> u64) -> bool {
+        let mut has_changed = false;
+        for name in names {
+            if let Some(Replica { confirmed, .. }) = self.replicas.get_mut(name) {
+                has_changed |= std::mem::replace(confirmed, change(*confirmed)) != *confirmed;
+            }
+        }
+        has_changed
+    }
+
+    /// The node has a peer, and these replicas among them. Returns whether any replica has changed.
+    pub fn note_linked(&mut self, mut names: Vec<u64>, log_end: u64) -> bool {
+        let (mut has_changed, reach) = (false, std::mem::replace(&mut self.reach, log_end));
+        names.sort_unstable();
+        let is_away = |name: &u64| reach != log_end && names.binary_search(name).is_err();
+        for (_, replica) in self.replicas.iter_mut().filter(|(name, it)| it.until == CURRENT && is_away(name)) {
+            (replica.until, has_changed) = (reach, true);
+        }
+        for name in names {
+            let replica = self.replicas.entry(name).or_insert(NEW);
+            has_changed |= std::mem::replace(&mut replica.until, CURRENT) != CURRENT;
+        }
+        let is_needed = self.is_replaced || self.found_at.is_some();
+        while self.replicas.len() > REPLICAS_MAX {
+            let least = self.replicas.iter().min_by_key(|(_, it)| (is_needed && it.vouches != Vouches::Not, it.until));
+            least.map(|(&name, _)| name).inspect(|name| _ = self.replicas.remove(name));
+        }
+        has_changed
+    }
+}
