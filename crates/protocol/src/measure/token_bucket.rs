@@ -6,7 +6,7 @@ use crate::Instant;
 const DEBT_SECONDS_MAX: f64 = 4.0;
 
 /// Work is allowed by looking at the balance, and paid for afterwards, when its cost is known.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct TokenBucket {
     balance: f64,
     cap: f64,

@@ -1,5 +1,6 @@
 //! What passes between the [replay](crate::replay) and the pulls.
 
+use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::{Parties, Repair};
@@ -7,7 +8,23 @@ use crate::holdings::Holdings;
 use crate::replay::Surroundings;
 use crate::{Instant, LinkId, Pool};
 
+/// A node that puts its backlog first may have a processor for 3 ms in 100, and a tick can take two of those.
+const TICK_INTERVAL_BESIDE_BACKLOG: Duration = Duration::from_millis(350);
+/// The same for one that is behind, and whose replay is starved.
+const TICK_INTERVAL_BESIDE_REPLAY: Duration = Duration::from_millis(250);
+/// Beside a congested replay the flood's batches gather for so much longer. A message costs as much as dozens of transactions.
+const BATCH_DELAY: Duration = Duration::from_millis(100);
+
 impl Repair {
+    /// Ticks that are due sooner are left out, to leave time for a backlog.
+    pub fn tick_interval_min(&self, now: Instant) -> Duration {
+        match self.replay.pressure().is_starved(now) && self.readiness.is_behind() {
+            _ if self.puts_backlog_first() => TICK_INTERVAL_BESIDE_BACKLOG,
+            true => TICK_INTERVAL_BESIDE_REPLAY,
+            false => Duration::ZERO,
+        }
+    }
+
     /// Lets the replay end and begin lanes, and tells the pulls what it stands in for.
     pub fn review_replay(
         &mut self,
@@ -21,8 +38,9 @@ impl Repair {
         if pressure.is_congested(now) {
             holdings.orphans.note_congestion();
         }
-        self.pulls.is_crowded =
-            pressure.is_flowing(now) && (pressure.is_congested(now) || pressure.is_in_aftermath(now));
+        let is_crowded = pressure.is_congested(now) || pressure.is_in_aftermath(now);
+        self.pulls.is_crowded = is_crowded && pressure.is_flowing(now);
+        context.batch_delay = if is_crowded { BATCH_DELAY } else { Duration::ZERO };
         self.pulls.replayed = replay.parts(now).take_while(|_| replay.is_on()).collect();
     }
 

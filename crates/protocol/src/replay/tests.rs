@@ -61,7 +61,7 @@ impl World {
         self.bench.pass(ms(5));
         let (now, peer) = (self.bench.now(), &mut self.peers[self.random.random_range(0..LINKS.len())]);
         if peer.supplier.may_be_followed(now) {
-            let start = Start { position: 0, lead_in: 0, stamps: SliceRange::ALL };
+            let start = Start { position: 0, lead_in: 0, first: None, stamps: SliceRange::ALL };
             peer.supplier.follow(now, (start, SliceRange::ALL), 0, (true, Aim::Shared));
         } else if may_fail && self.random.random_ratio(1, 40) {
             peer.supplier.give_up(&mut self.queue);

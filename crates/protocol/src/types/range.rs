@@ -24,7 +24,7 @@ pub(crate) const LEVEL_BITS: u32 = 4;
 pub(crate) const BUCKET: u64 = 1 << LEVEL_BITS;
 
 /// The slices from `start` up to, but not including, `end`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SliceRange {
     /// The first slice.
     pub start: Slice,
