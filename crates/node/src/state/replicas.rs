@@ -4,10 +4,10 @@
 //! in doubt until the node has all that one replica does, and that doubts none of them itself. The loss may be
 //! [damage](Store::unproven_loss), or a whole pool that has been [replaced](super::set_aside).
 //!
-//! A peer becomes a replica once comparisons show that it has all that the pool had when they linked. It stays *current* until
+//! A peer is *confirmed* once comparisons show that it has all that the pool had when they linked. It stays *current* until
 //! the log grows while it is away and another peer is linked. What the node accepts with no peer, its [pledge](super::pledge) answers for.
 //!
-//! One that has left before comparisons had confirmed the last that came may have been behind. It can vouch only together with all
+//! One that is new, full or behind, or has left before comparisons had confirmed the last that came, may lack something. It can vouch only together with all
 //! that were linked since. And none vouches for a whole pool until a *marker* from the end of that is back, since it may have lost its own.
 
 mod comparison;
@@ -154,7 +154,7 @@ impl Replicas {
         let mut gone = Vec::from_iter(self.links.extract_if(.., |link, _| !peers.contains_key(link)).map(|it| it.1));
         for (&link, peer) in &peers {
             let comparison = self.links.entry(link).or_insert_with(|| Comparison::new(log_end, now_ms, self.newest));
-            if comparison.names.is_empty() && !list.is_current(names_of(peer)) {
+            if comparison.names.is_empty() && list.confirmed_of(names_of(peer)) == 0 {
                 list.missed_before_ms = list.missed_before_ms.max(self.lifetime.oldest_alive_ms(now_ms));
                 self.is_unsaved = true;
             }
@@ -164,22 +164,23 @@ impl Replicas {
         }
         // One that has gone was linked for a part of the time since the last review.
         for comparison in self.links.values_mut().chain(&mut gone) {
-            // A full peer does not take what comes.
-            let is_present = list.is_current(comparison.names.iter().copied()) && !comparison.is_full;
-            let newest = comparison.newest;
-            let is_confirmed = comparison.review(store, (log_end, now_ms, self.newest), !is_present);
+            let (is_awaited, newest) =
+                (list.confirmed_of(comparison.names.iter().copied()) != CURRENT, comparison.newest);
+            let is_confirmed = comparison.review(store, (log_end, now_ms, self.newest), is_awaited);
             if let Some(id) = newest.filter(|_| is_confirmed && !list.is_replaced) {
                 list.marker = Some(HalfId::of(&id));
                 self.is_unsaved |= id.created_ms > self.saved_marker_ms.saturating_add(self.lifetime.ttl_ms / 4);
             }
             confirmed.extend(comparison.names.iter().filter(|_| is_confirmed));
-            present.extend(comparison.names.iter().filter(|_| is_confirmed || is_present));
+            present.extend(&comparison.names);
         }
         let has_peers = !peers.is_empty();
         self.is_unsaved |= std::mem::replace(&mut self.has_peers, has_peers) != has_peers;
         self.is_unsaved |= (has_peers || !gone.is_empty()) && list.note_linked(present, log_end);
         self.is_unsaved |= list.note_confirmed(&confirmed, |_| CURRENT);
-        let behind = self.links.values().filter(|it| now_ms.abs_diff(it.confirmed_at_ms) > CONFIRMED_WITHIN_MS);
+        // A full peer does not take what comes.
+        let behind =
+            self.links.values().filter(|it| it.is_full || now_ms.abs_diff(it.confirmed_at_ms) > CONFIRMED_WITHIN_MS);
         for unsure in behind.chain(&gone).filter(|it| it.confirmed < log_end) {
             self.is_unsaved |= list.note_confirmed(&unsure.names, |it| it.min(unsure.confirmed));
         }

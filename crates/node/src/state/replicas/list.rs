@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use tidewire_protocol::wire::HalfId;
 
+use super::ANY_DIALLED;
+
 /// Those that left first make room.
 const REPLICAS_MAX: usize = 1024;
 /// Beyond every position.
@@ -50,19 +52,22 @@ impl List {
         (self.is_replaced, self.marker) = (false, None);
     }
 
-    pub fn is_current(&self, mut names: impl Iterator<Item = u64>) -> bool {
-        names.any(|name| self.replicas.get(&name).is_some_and(|it| it.until == CURRENT))
+    /// How far a peer with these names is confirmed, if it is current.
+    pub fn confirmed_of(&self, names: impl Iterator<Item = u64>) -> u64 {
+        let current = names.filter_map(|name| self.replicas.get(&name)).filter(|it| it.until == CURRENT);
+        current.map(|it| it.confirmed).max().unwrap_or(0)
     }
 
     /// Something before this position is lost. Whoever is to vouch for that must vouch for any earlier loss too.
     pub fn note_loss(&mut self, end: u64) {
         let is_first = !self.is_replaced && self.found_at.is_none();
         let unsure = self.replicas.values().filter(|it| it.until >= end && it.confirmed < end && is_first);
-        let unsure_from = unsure.map(|it| it.confirmed).min().unwrap_or(CURRENT);
-        for it in self.replicas.values_mut() {
+        // What the best of them lacks has come from a peer that was linked since, which may be one from before the list.
+        let unsure_from = unsure.map(|it| it.confirmed).max().unwrap_or(CURRENT);
+        for (&name, it) in &mut self.replicas {
             it.vouches = match it.until.min(it.confirmed) >= end {
                 true if is_first || it.vouches == Vouches::Alone => Vouches::Alone,
-                false if it.until > unsure_from => Vouches::Together,
+                false if it.until > unsure_from || name == ANY_DIALLED && unsure_from == 0 => Vouches::Together,
                 _ => Vouches::Not,
             };
         }
@@ -79,7 +84,7 @@ impl List {
         has_changed
     }
 
-    /// The node has a peer, and these replicas among them. Returns whether any replica has changed.
+    /// The node has a peer, and those have these names. Returns whether any replica has changed.
     pub fn note_linked(&mut self, mut names: Vec<u64>, log_end: u64) -> bool {
         let (mut has_changed, reach) = (false, std::mem::replace(&mut self.reach, log_end));
         names.sort_unstable();
@@ -89,11 +94,15 @@ impl List {
         }
         for name in names {
             let replica = self.replicas.entry(name).or_insert(NEW);
-            has_changed |= std::mem::replace(&mut replica.until, CURRENT) != CURRENT;
+            has_changed |= replica.until != CURRENT;
+            (replica.confirmed, replica.until) = (replica.confirmed.min(replica.until), CURRENT);
         }
         let is_needed = self.is_replaced || self.found_at.is_some();
         while self.replicas.len() > REPLICAS_MAX {
-            let least = self.replicas.iter().min_by_key(|(_, it)| (is_needed && it.vouches != Vouches::Not, it.until));
+            let least = self
+                .replicas
+                .iter()
+                .min_by_key(|(_, it)| (is_needed && it.vouches != Vouches::Not, it.until.min(it.confirmed)));
             least.map(|(&name, _)| name).inspect(|name| _ = self.replicas.remove(name));
         }
         has_changed

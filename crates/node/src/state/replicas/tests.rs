@@ -182,3 +182,13 @@ fn no_replica_vouches_for_a_whole_pool_until_the_last_that_it_had_is_back() {
         assert_eq!(run.replicas.list.is_replaced, !is_back);
     }
 }
+
+/// T1804.
+#[test]
+fn the_only_peer_that_a_node_has_ever_had_vouches_before_any_comparison() {
+    let mut run = Run::open(tempfile::tempdir().unwrap());
+    run.admit(0..100);
+    run.replicas.review_peers(&[peer(OLD)], &run.store, (run.log_end, NOW_MS));
+    let mut run = run.restart(cut_the_log);
+    assert!(run.tick(&[OTHER]) && !run.tick(&[OLD]));
+}
