@@ -180,6 +180,7 @@ impl Catalog {
         self.unsealed_rows -= count;
         self.recent_rows.extend(open.finished_rows().map(|rows| (number, rows)));
         self.keep_rows(self.rows_wanted);
+        self.recent_rows.get(&number).inspect(|rows| self.segments[&number].segment.set_kept_rows(rows));
     }
 
     /// From now on, keeps the newest so many in memory, and the rest of their segments.

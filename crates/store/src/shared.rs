@@ -217,7 +217,8 @@ impl Shared {
         if let Some(kept) = self.catalog().summary(slice) {
             return Ok(kept);
         }
-        let (mut hashes, mut set_hash) = (Vec::new(), None::<SetHash>);
+        let count = self.catalog().count(slice).min(Summary::ORDERED_MAX + 1);
+        let (mut hashes, mut set_hash) = (Vec::with_capacity(count as usize), None::<SetHash>);
         self.for_each_id(slice, |id| match &mut set_hash {
             Some(set_hash) => set_hash.add(&id.hash),
             None => {
@@ -225,7 +226,7 @@ impl Shared {
                 set_hash = (hashes.len() as u64 > Summary::ORDERED_MAX).then(|| SetHash::of(&hashes));
             }
         })?;
-        let summary = set_hash.as_ref().map_or_else(|| Summary::of_slice(&hashes), |set_hash| set_hash.summary());
+        let summary = set_hash.as_ref().map_or_else(|| Summary::of_ascending(&hashes), |set_hash| set_hash.summary());
         let set_hash = set_hash.map(|set_hash| RunningHash::new(set_hash, Vec::new()));
         self.catalog().keep_summary(slice, summary.count, Some(summary), set_hash);
         Ok(summary)
@@ -234,7 +235,8 @@ impl Shared {
     /// Gives one to a slice that has just come to need it, while there is little to read. If the disk fails that, the next
     /// summary does it.
     pub fn begin_set_hash(&self, slice: Slice) -> Option<Arc<RunningHash>> {
-        let hashes = Vec::from_iter(self.ids(slice).ok()?.iter().map(|id| id.hash));
+        let mut hashes = Vec::with_capacity(self.catalog().count(slice) as usize);
+        (!self.is_hidden(slice)).then(|| self.for_each_id(slice, |id| hashes.push(id.hash)))?.ok()?;
         let count = Some(hashes.len() as u64).filter(|&count| count > Summary::ORDERED_MAX)?;
         let set_hash = RunningHash::new(SetHash::of([]), hashes);
         self.catalog().keep_summary(slice, count, None, Some(set_hash.clone()));
@@ -347,16 +349,24 @@ impl Shared {
     fn for_each_id(&self, slice: Slice, mut visit: impl FnMut(TransactionId)) -> Result<(), ReadError> {
         let (holders, count) = self.catalog().holders(slice);
         for piece in pieces(count) {
-            let (mut entries, mut previous) = (Vec::with_capacity(count as usize * piece.len() / 256), None::<&Entry>);
-            self.visit_piece(&holders, slice, &piece, |entry| entries.push(entry))?;
-            for entry in in_order_of_hash(&entries, |entry| entry.id) {
-                match previous.replace(entry).filter(|previous| previous.id == entry.id) {
-                    Some(copy) => self.report_duplicate(Position(entry.position.max(copy.position))),
-                    None => visit(entry.id),
-                }
+            let (mut ids, mut previous) = (Vec::with_capacity(count as usize * piece.len() / 256), None);
+            let cache = self.cache_for(&holders, &piece);
+            for segment in &holders {
+                let gather = |rows: &[(TransactionId, Place)]| {
+                    ids.extend(rows.iter().map(|(id, _)| *id).filter(|id| piece.contains(&id.hash[0])));
+                };
+                self.ask(segment, |segment| segment.with_slice(slice, &piece, cache, gather))?;
+            }
+            for id in in_order_of_hash(&ids, |id| *id) {
+                if previous.replace(id) == Some(id) { self.report_duplicate(&holders, id)? } else { visit(*id) }
             }
         }
         Ok(())
+    }
+
+    /// A slice that is read in pieces would only fill it.
+    fn cache_for(&self, holders: &[Arc<Segment>], piece: &RangeInclusive<u8>) -> Option<&BlockCache> {
+        (holders.len() > ORDINARY_HOLDERS_MAX && piece.len() == 256).then_some(&self.blocks)
     }
 
     fn visit_entries(
@@ -376,8 +386,7 @@ impl Shared {
         piece: &RangeInclusive<u8>,
         mut visit: impl FnMut(Entry),
     ) -> Result<(), ReadError> {
-        // A slice that is read in pieces would only fill the cache.
-        let cache = (segments.len() > ORDINARY_HOLDERS_MAX && piece.len() == 256).then_some(&self.blocks);
+        let cache = self.cache_for(segments, piece);
         for segment in segments {
             let entry = |(id, place): (_, Place)| Entry { id, position: segment.position(place).0, size: place.size };
             let rows = self.ask(segment, |segment| segment.slice(slice, piece, cache))?;
@@ -418,9 +427,16 @@ impl Shared {
     }
 
     /// A file that was missing has come back after its transactions were fetched again.
-    fn report_duplicate(&self, later_copy: Position) {
-        let segment = self.catalog().segment(later_copy.segment());
-        segment.inspect(|segment| self.report_damage(segment));
+    fn report_duplicate(&self, holders: &[Arc<Segment>], id: &TransactionId) -> Result<(), ReadError> {
+        let mut copies = Vec::new();
+        for holder in holders {
+            copies.extend(self.ask(holder, |holder| holder.find(id))?.map(|_| holder.number()));
+        }
+        for &later in copies.iter().skip(1) {
+            let segment = self.catalog().segment(later);
+            segment.inspect(|segment| self.report_damage(segment));
+        }
+        Ok(())
     }
 }
 

@@ -29,10 +29,14 @@ impl Summary {
 
     /// Summarises one slice, given the [hash](crate::TransactionId::hash) of each of its transactions in ascending order.
     pub fn of_slice<'a>(ascending_hashes: impl IntoIterator<Item = &'a [u8; 32]>) -> Self {
-        let hashes: Vec<_> = ascending_hashes.into_iter().copied().collect();
+        Self::of_ascending(&Vec::from_iter(ascending_hashes.into_iter().copied()))
+    }
+
+    /// The same without a copy.
+    pub fn of_ascending(hashes: &[[u8; 32]]) -> Self {
         let count = hashes.len() as u64;
         if count > Self::ORDERED_MAX {
-            return SetHash::of(&hashes).summary();
+            return SetHash::of(hashes).summary();
         }
         Self { count, digest: Sha256::digest(hashes.as_flattened()).into() }
     }

@@ -160,6 +160,8 @@ fn rows_that_are_kept_spare_the_reads_until_they_are_not_wanted_and_outlive_no_r
         disk.reads() - before
     };
     assert!(disk.segments().len() > 4 && reads_to_find(&store, &held) < 10);
+    let reads = disk.reads();
+    assert_eq!((store.reader().ids(0..u64::MAX).count(), disk.reads()), (held.len(), reads));
 
     disk.tamper(&disk.segments()[0], |bytes| bytes[0] ^= 1);
     assert_eq!(store.reader().read_back(&[*held[0].id()]), [false]);
