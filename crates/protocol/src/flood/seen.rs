@@ -109,25 +109,26 @@ impl Seen {
         if self.records.len() == RECORDS_MAX {
             self.forget_oldest();
         }
-        let (slice, long_id, mut collisions) = (id.slice(), self.naming.long_id(id), 0);
-        let tag = self.naming.tag(long_id);
-        let repeat = self
-            .collisions(ShortId { slice, tag })
-            .inspect(|_| collisions += 1)
-            .find(|&at| self.records[at].long_id == long_id);
-        if let Some(at) = repeat {
-            self.records[at].holders |= holder.0 | if holder.0 & UNNAMED == 0 { FLOODED } else { 0 };
-            return SeenIndex(self.first.wrapping_add(at as u32));
-        }
-        let number = self.first.wrapping_add(self.records.len() as u32);
+        let (slice, long_id, naming) = (id.slice(), self.naming.long_id(id), self.naming);
+        let (tag, number) = (naming.tag(long_id), self.first.wrapping_add(self.records.len() as u32));
         let (hash, Table { rows, count, .. }) = (self.hasher.hash_one(tag), self.tables.entry(slice).or_default());
-        let is_vacant = |row: &Row| row.number.wrapping_sub(self.first) as usize >= self.records.len();
-        match rows.find_mut(hash, |row| self.naming.narrow(row.tag) == tag && is_vacant(row)) {
+        let (mut vacant, mut collisions) = (None, 0);
+        for row in rows.iter_hash_mut(hash).filter(|row| naming.narrow(row.tag) == tag) {
+            match self.records.get_mut(row.number.wrapping_sub(self.first) as usize) {
+                Some(repeat) if repeat.long_id == long_id => {
+                    repeat.holders |= holder.0 | if holder.0 & UNNAMED == 0 { FLOODED } else { 0 };
+                    return SeenIndex(row.number);
+                }
+                Some(_) => collisions += 1,
+                None => vacant = vacant.or(Some(row)),
+            }
+        }
+        match vacant {
             _ if collisions >= COLLISIONS_MAX => {}
             Some(row) => row.number = number,
             None => {
                 let row = Row { tag, number, hold: self.holds.ended() };
-                rows.insert_unique(hash, row, |row| self.hasher.hash_one(self.naming.narrow(row.tag)));
+                rows.insert_unique(hash, row, |row| self.hasher.hash_one(naming.narrow(row.tag)));
             }
         }
         *count += 1;
