@@ -36,3 +36,37 @@ The upkeep's thread therefore does it as the submission comes, beside the pool's
 Letters do not rely on a rest: all beyond the pledge still counts as pledged, since the folder may have gone back to it.
 
 ## Figures
+
+All are from two cores of a busy machine. *Before* is `d505188a`.
+
+System calls of a dialler on ext4, by `strace`, while its peer floods 1,000 payments a second. One run each.
+
+| | 0.3.0 | Before | Now |
+|---|---|---|---|
+| Without clients: syncs a second | 0.4 | 11.0 | 4.4 |
+| The same: writes to the pledge | 0 | 9.6 | 8.4 |
+| 50 OKs a second: syncs for each | 2.04 | 2.09 | 2.05 |
+| The same: writes to the pledge | 2.25 | 2.69 | 1.44 |
+| One OK after another: syncs for each | 1.02 | 1.04 | 1.08 |
+| The same: writes to the pledge | 2.04 | 2.12 | 1.27 |
+
+A pledge of up to 64 rows is one write with its head, and nothing is written ahead of the log unless a peer's payment has come. The four syncs that are left are the price of [W1211](../bugs/closed/W1211-relayed-payments-are-denied-after-a-power-cut.md).
+
+A gateway with nine tenths of 30,000 payments a second, and one peer, in memory, with thin LTO. Two runs each. *Now* has other changes too, so only these rows are the pledge's.
+
+| | 0.3.0 | Before | Now |
+|---|---|---|---|
+| The gateway's memory after 34 s, in MB | 108, 110 | 213, 216 | 111, 113 |
+| The share of both nodes' samples in the pledge, its witnesses and the replicas | 2.2%, 2.2% | 4.2%, 4.1% | 2.7%, 3.1% |
+
+The memory was [T1802](../bugs/closed/T1802-gateway-keeps-memory-for-each-ok.md). The time was that, and a walk through the whole list for each sync with a repeat. The list is now kept in order, and searched.
+
+Sharing packets, and reviewing the replicas five times a second, were timed together: ten nodes at 1,000 a second, the builds for development side by side, three seeds.
+A listener's relay thread went from 62.7, 60.6 and 60.2 ms a second to 61.3, 59.7 and 58.5. A dialler's went from 32.7, 33.0 and 34.4 to 31.9, 33.1 and 32.4.
+
+**What is left.** The upkeep wakes five times a second, which takes 0.5 to 0.8 ms, or 3% of a dialler at 200 payments a second. To wake less often would leave struck payments in the file for longer, and so make more letters of a kill.
+At a gateway each payment takes a lock and a row, which is encoded twice. Handing them over by the batch would save at most 0.7%, by the profile, and was not built.
+
+## The search
+
+The [search](letting-go.md#the-search) passed on 10,000 fresh seeds, from 7,100,000 on, with one call in 100: 83,135 trials. It had all of these changes, and those of [false-letters](false-letters.md).

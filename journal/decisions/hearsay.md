@@ -40,5 +40,5 @@ A dead letter is paid again, so a false one is no harmless excess. Each bound re
 - **A wrong guess:** that the first bound is safe by itself. A peer that was frozen too goes on agreeing once the dead links have closed, and a site whose clocks were always wrong agrees all along. So the agreement must be of most former voters,
   and a peer that still tells the old time 3 s after the later word puts everything in doubt again.
 - **What it gives up:** a node that moves, with no overlap, from peers that share its error to right ones reads just as after a freeze. It no longer files what those peers had confirmed. Telling the two apart would take the peers' keys in the clock, and a freeze can change the peers too.
-- **Not saved:** the bits. Two hours at 7,000 a second are 6 MB, and the record is written far more often. After a restart all with the stamps in doubt is filed.
+- **Not saved:** the bits. They were taken to be 6 MB for two hours at 7,000 a second, which was [wrong](../bugs/closed/T1802-gateway-keeps-memory-for-each-ok.md), and the record is written far more often. After a restart all with the stamps in doubt is filed.
 - **A mistake in the first draft:** the pool keeps doubted stamps until the filing has passed them. With nothing to file it never did, and a full pool would have deleted nothing for a lifetime.

@@ -1,6 +1,6 @@
 # Letting go of an accepted payment
 
-**Status:** current.
+**Status:** current, as amended by [false-letters](false-letters.md) and [cost-of-the-pledge](cost-of-the-pledge.md).
 
 Kills and losses of power lost nothing in 0.3.0, but its [pledge](pledge.md) and its [dead letters](dead-letters.md) leaked in a dozen ways (L1200 to W1215). Each had let go on less than proof: a receipt for an orphan, a peer's memory, a failed read, a letter that was not written.
 Two rules replace them.
