@@ -32,7 +32,9 @@ pub(super) fn lacks_any(saved: &Saved, last: &Saved) -> bool {
         let names = BTreeSet::from_iter(saved.names.iter());
         last.names.iter().any(|it| !names.contains(it))
     };
-    !Arc::ptr_eq(&saved.gaps, &last.gaps) && last.gaps.iter().any(|it| !saved.gaps.contains(it))
+    !Arc::ptr_eq(&saved.gaps, &last.gaps)
+        && !saved.gaps.starts_with(&last.gaps)
+        && last.gaps.iter().any(|it| !saved.gaps.contains(it))
         || !Arc::ptr_eq(&saved.names, &last.names) && lacks_name()
 }
 

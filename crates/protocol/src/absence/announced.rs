@@ -35,7 +35,7 @@ pub(super) struct Announced {
     naming: Naming,
     /// The next to be looked at comes first.
     all: VecDeque<Kept>,
-    size: usize,
+    pub size: usize,
     uncovered: Spans,
 }
 
@@ -98,34 +98,41 @@ impl Announced {
         self.uncovered.hull().filter(|_| !self.all.is_empty())
     }
 
-    /// The gap that they would leave, in the room of so many IDs. More may be queued behind a submission, or behind one that is
-    /// late. Those would reach the `flooded` slices, and lie as far apart. One within the claimed range is left out, since
-    /// only the peer's own pool ends that gap. Without a `claim`, nothing tells where a burst of submissions ends.
-    pub fn gap(
+    /// One within the claimed range is left out, since only the peer's own pool ends that gap.
+    fn unclaimed(&self, claim: Option<&Claim>) -> impl Iterator<Item = &Kept> + Clone {
+        let claimed = claim.and_then(|it| it.stamps);
+        let is_claimed = move |stamps: SliceRange| claimed.is_some_and(|it| stamps.within(it) == stamps);
+        self.all.iter().filter(move |it| !is_claimed(it.announcement.stamps()))
+    }
+
+    /// The stamps of the gap that they would leave. More may be queued behind a submission, or behind one that is late. Those would
+    /// reach the `flooded` slices, and lie as far apart.
+    pub fn stamps(
         &self,
         now: Instant,
         (flooded, latest): (SliceRange, Slice),
         claim: Option<&Claim>,
-        ids_max: usize,
-    ) -> Option<(GapEnd, Vec<SliceRange>)> {
-        let is_claimed =
-            |stamps: SliceRange| claim.and_then(|it| it.stamps).is_some_and(|it| stamps.within(it) == stamps);
-        let kept = || self.all.iter().filter(|it| !is_claimed(it.announcement.stamps()));
-        let all = || kept().map(|it| &it.announcement);
+    ) -> Vec<SliceRange> {
+        let all = self.unclaimed(claim);
         let padded = |it: SliceRange| SliceRange {
             start: Slice(it.start.0.saturating_sub(it.width())),
             end: Slice(it.end.0 + it.width()).min(latest).max(it.end),
         };
-        let late = kept().filter(|it| now - it.came_at >= FLIGHT_TIME);
+        let late = all.clone().filter(|it| now - it.came_at >= FLIGHT_TIME);
         let mut stamps = Vec::from_iter(hull(late.flat_map(|it| [padded(it.announcement.stamps()), flooded])));
-        stamps.extend(all().any(|it| it.receipt.is_some()).then_some(flooded));
-        if self.size > ids_max || claim.is_none() && kept().any(|it| it.is_missed && it.announcement.receipt.is_some())
-        {
-            return hull(all().map(Announcement::stamps).chain(stamps)).map(|it| (GapEnd::Return, vec![it]));
-        }
-        stamps.extend(all().flat_map(|it| &it.short_ids).map(|it| SliceRange::of_slice(it.slice)));
+        stamps.extend(all.clone().any(|it| it.announcement.receipt.is_some()).then_some(flooded));
+        let slices = all.flat_map(|it| it.announcement.short_ids.chunk_by(|one, next| one.slice == next.slice));
+        stamps.extend(slices.map(|it| SliceRange::of_slice(it[0].slice)));
         join(&mut stamps);
-        let announcements = Vec::from_iter(all().map(|it| Announcement { receipt: None, ..it.clone() }));
-        (!stamps.is_empty()).then_some((GapEnd::Announced { naming: self.naming, announcements }, stamps))
+        stamps
+    }
+
+    /// Without a `claim`, nothing tells where a burst of submissions ends.
+    pub fn end(&self, claim: Option<&Claim>) -> GapEnd {
+        if claim.is_none() && self.all.iter().any(|it| it.is_missed && it.announcement.receipt.is_some()) {
+            return GapEnd::Return;
+        }
+        let announcements = self.unclaimed(claim).map(|it| Announcement { receipt: None, ..it.announcement.clone() });
+        GapEnd::Announced { naming: self.naming, announcements: announcements.collect() }
     }
 }

@@ -77,20 +77,22 @@ impl Prints {
         without(&stamps.to_vec(), &Vec::from_iter(stamps.ranges().flat_map(later)))
     }
 
-    /// The gaps that they would leave, in the room of so many IDs.
-    pub fn gaps(&self, salt: Salt, ids_max: usize) -> Vec<(GapEnd, Vec<SliceRange>)> {
-        if self.pieces.len() > ids_max / 2 {
-            return Vec::from_iter(self.hull().map(|it| (GapEnd::Return, vec![it])));
-        }
+    /// The room that their gaps take, in IDs.
+    pub fn size(&self) -> usize {
+        2 * self.pieces.len()
+    }
+
+    /// The gaps that they would leave. The parities are left out if they have more bytes than that.
+    pub fn gaps(&self, salt: Salt, parity_size_max: usize) -> impl Iterator<Item = (GapEnd, Vec<SliceRange>)> {
         let all = self.pieces.iter().filter_map(|(_, (at, print))| print.as_ref().map(|it| ((it.query.range, at), it)));
         let mut prints = Vec::from_iter(BTreeMap::from_iter(all).into_values().cloned());
-        prints.iter_mut().filter(|_| self.parity_size > ids_max).for_each(|it| it.parity = Parity::default());
+        prints.iter_mut().filter(|_| self.parity_size > parity_size_max).for_each(|it| it.parity = Parity::default());
         let [described, others] = [true, false].map(|has_one| {
             let mut stamps = Vec::from_iter(self.pieces().filter(|it| it.1.is_some() == has_one).map(|it| it.0));
             join(&mut stamps);
             stamps
         });
         let both = [(GapEnd::Match { salt, prints }, described), (GapEnd::Return, others)];
-        both.into_iter().filter(|it| !it.1.is_empty()).collect()
+        both.into_iter().filter(|it| !it.1.is_empty())
     }
 }

@@ -127,7 +127,9 @@ impl Told {
     pub fn expire(&mut self, alive_from: Slice) {
         self.spans().into_iter().for_each(|it| it.expire(alive_from));
         // The peer sees that for itself.
-        self.told = intersection(&self.told, &[SliceRange { start: alive_from, ..SliceRange::ALL }]);
+        if self.told.first().is_some_and(|it| it.start < alive_from) {
+            self.told = intersection(&self.told, &[SliceRange { start: alive_from, ..SliceRange::ALL }]);
+        }
     }
 
     fn spans(&mut self) -> [&mut Spans; 5] {
@@ -205,6 +207,15 @@ impl Told {
 
     /// What has come due since the last call.
     pub fn take_due(&mut self, from: &mut Sources<impl Admitted>) -> Vec<Holding> {
+        let are_ids_due = self.is_heeded && !self.deferred.is_empty() || !self.due.is_empty();
+        if !are_ids_due
+            && self.unlisted.is_empty()
+            && self.unsampled.is_empty()
+            && self.told.is_empty()
+            && self.sparse.is_empty()
+        {
+            return Vec::new();
+        }
         let stamps = if self.is_heeded { std::mem::take(&mut self.deferred).to_vec() } else { Vec::new() };
         let ids = self.first_samples(from, &stamps);
         stamps.iter().for_each(|&range| self.unsampled.close(from.now, range));

@@ -60,6 +60,8 @@ struct Namer {
     key: NodeKey,
     linked_at: Option<Slice>,
     delivered_at: Option<Instant>,
+    /// Without a claim, only so as to keep that up to date.
+    looked_at: Instant,
     /// When each claim is to be named.
     claims: BTreeMap<Slice, (Instant, Fingerprint)>,
     review_at: Instant,
@@ -144,6 +146,10 @@ impl Naming {
         }
         let is_free = |it: &&mut Namer| it.question.is_none() && it.pause.is_over(now);
         let Some(namer) = self.peers.get_mut(&link).filter(is_free) else { return };
+        if awaited.is_empty() && namer.claims.is_empty() && now - namer.looked_at < CLAIM_AGE {
+            return;
+        }
+        namer.looked_at = now;
         if peer.repair.earned(now) + peer.flood.earned(now) > 0 {
             namer.delivered_at = Some(now);
         }

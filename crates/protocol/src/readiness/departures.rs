@@ -12,7 +12,7 @@ use super::witness::Witness;
 use super::{Readiness, TIMEOUT};
 use crate::absence::{Account, Departure};
 use crate::holdings::Holdings;
-use crate::types::range::{FLOOD_TIME, join};
+use crate::types::range::{FLOOD_TIME, intersection};
 use crate::{Address, Gap, GapEnd, Identity, Instant, LinkId, Pool, SavedGap, SliceRange};
 
 /// How far a peer that leaves now is believed.
@@ -131,9 +131,6 @@ impl Readiness {
 
     pub(super) fn review_gaps(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>) {
         let alive = SliceRange { start: holdings.span().start, end: self.present };
-        for (&link, it) in &self.witnesses {
-            it.cover.as_of().into_iter().for_each(|as_of| self.tracker.covered(link, as_of, &[SliceRange::ALL]));
-        }
         // By a wrong clock, a peer is covered in another part of history. Stamps beyond its span are not even asked about.
         if self.refuted_lag.is_some() {
             let is_blind = self.latest_stamp() > holdings.span().end;
@@ -153,7 +150,7 @@ impl Readiness {
         let times = Vec::from_iter(self.witnesses.values().map(|it| self.ends_gaps_from(it)));
         for (it, from) in self.witnesses.values_mut().zip(times) {
             it.was_out_of_sight &= !it.cover.is_as_of(self.returned.0);
-            if it.cover.is_as_of(from) {
+            if it.cover.is_as_of(from) && self.tracker.gaps.hull().is_some() {
                 self.tracker.gaps.covered(&it.identity, from, &it.word.readable_of(&[SliceRange::ALL]));
                 if is_stale {
                     self.tracker.gaps.stop_awaiting(&it.identity);
@@ -162,13 +159,12 @@ impl Readiness {
         }
     }
 
-    /// A peer that is back has been covered in these ranges. Its gaps there need not wait for the present, which keeps differing.
+    /// A peer that is back has been covered in these ranges, which are in order. Its gaps there need not wait for the present, which keeps differing.
     pub(super) fn narrow_gaps(&mut self, link: LinkId, asked_at: Instant, ranges: &[SliceRange]) {
         let counts =
             |it: &&Witness| it.is_back && !it.was_out_of_sight && asked_at > self.returned.0.max(it.word.readable_from);
         if let Some(it) = self.witnesses.get(&link).filter(counts).filter(|_| self.refuted_lag.is_none()) {
-            let mut ranges = Vec::from_iter(ranges.iter().map(|it| it.within(self.all_stamps())));
-            join(&mut ranges);
+            let ranges = intersection(ranges, &[self.all_stamps()]);
             self.tracker.gaps.covered(&it.identity, asked_at, &it.word.readable_of(&ranges));
         }
     }
@@ -251,7 +247,7 @@ impl Readiness {
     pub fn is_settled(&self, now: Instant, link: LinkId) -> bool {
         let is_settled = |it: &Witness| {
             !it.cover.is_wanted()
-                && self.tracker.account(link).and_then(|it| it.stamps(self.flooded_slices().start)).is_none()
+                && self.tracker.account(link).and_then(Account::stamps).is_none()
                 && self.gaps_of(now, (link, it), 0).is_empty()
                 && !self.callbacks.is_under_way(now, it)
         };

@@ -197,9 +197,12 @@ impl Readiness {
     }
 
     pub(super) fn review_holders(&mut self, now: Instant, alive_from: Slice) {
-        let mut linked = BTreeMap::new();
-        self.witnesses.values().for_each(|it| *linked.entry(it.identity.key).or_default() |= !it.record.is_silent);
-        self.tracker.review_holders(now, &linked, alive_from);
+        let linked = self.live_peers.get_or_insert_with(|| {
+            let mut linked = BTreeMap::new();
+            self.witnesses.values().for_each(|it| *linked.entry(it.identity.key).or_default() |= !it.record.is_silent);
+            linked
+        });
+        self.tracker.review_holders(now, linked, alive_from);
     }
 
     pub(super) fn flooded_slices(&self) -> SliceRange {

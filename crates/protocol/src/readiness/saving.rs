@@ -9,14 +9,14 @@ use tidewire_transaction::Slice;
 use super::witness::Witness;
 use super::{Lapse, Readiness};
 use crate::absence::Gaps;
-use crate::wire::Claim;
+use crate::wire::{Claim, Holding};
 use crate::{Instant, LinkId, SavedGap};
 
 /// How often the list is renewed while it has any.
 const RECORD_INTERVAL: Duration = Duration::from_millis(500);
-/// The samples that it keeps of all linked peers together, and of each one beyond those. They keep changing, and are mostly never
-/// read.
-const LINKS_IDS_MAX: usize = 4096;
+/// The room for all linked peers together, in IDs, and for each one if they need more. What they show keeps changing, and is mostly
+/// never read. The first is enough for a whole list, beside what comes with it.
+const LINKS_IDS_MAX: usize = Holding::INVENTORY_MAX + 1024;
 const LINK_IDS_MIN: usize = 64;
 
 #[derive(Default)]
@@ -70,15 +70,12 @@ impl Readiness {
         }
         let mut all = self.ledger.recalled.clone();
         all.extend(self.tracker.gaps.iter().filter(|it| !self.ledger.is_recalled(it)).map(|it| SavedGap::clone(it)));
-        let mut ids_left = if self.ledger.is_last { usize::MAX } else { LINKS_IDS_MAX };
+        let ids_max = self.room_for_each();
         for link in self.witnesses.iter().map(|(&link, _)| link).chain(self.uncrossed.links()) {
-            let ids_max = ids_left.max(LINK_IDS_MIN);
-            let gaps = match self.witnesses.get(&link) {
+            all.extend(match self.witnesses.get(&link) {
                 Some(it) => self.gaps_of(now, (link, it), ids_max),
-                None => self.gaps_of_circuit(now, link, ids_max),
-            };
-            ids_left = ids_left.saturating_sub(gaps.iter().map(SavedGap::id_count).sum());
-            all.extend(gaps);
+                None => self.gaps_of_circuit(now, link),
+            });
         }
         all.extend(self.outvoted.saved(self.present.0.saturating_mul(Slice::MS)));
         self.ledger.due_at = if all.is_empty() { now } else { now + RECORD_INTERVAL };
@@ -87,15 +84,24 @@ impl Readiness {
         }
     }
 
-    /// It does so at once for a peer of which it has kept nothing since its return. So no crash loses a gap but one that comes
+    fn room_for_each(&self) -> usize {
+        match self.tracker.size() {
+            _ if self.ledger.is_last => usize::MAX,
+            ..=LINKS_IDS_MAX => LINKS_IDS_MAX,
+            _ => LINK_IDS_MIN,
+        }
+    }
+
+    /// Adds at once those of a peer of which it has kept nothing since its return. So no crash loses a gap but one that comes
     /// before the disk has had its time.
     pub(super) fn record_new_gap(&mut self, now: Instant, link: LinkId) {
         let is_new =
-            |it: &Witness| it.recorded_at < Some(self.returned.0) && !self.gaps_of(now, (link, it), 0).is_empty();
-        if self.witnesses.get(&link).is_some_and(is_new) {
+            |it: &&Witness| it.recorded_at < Some(self.returned.0) && !self.gaps_of(now, (link, it), 0).is_empty();
+        if let Some(it) = self.witnesses.get(&link).filter(is_new) {
+            let gaps = self.gaps_of(now, (link, it), self.room_for_each());
             self.with(link, |it| it.recorded_at = Some(now));
-            (self.ledger.due_at, self.ledger.has_new_peer) = (now, true);
-            self.record_gaps(now);
+            self.ledger.saved = self.ledger.saved.iter().cloned().chain(gaps).collect();
+            self.ledger.has_new_peer = true;
         }
     }
 

@@ -34,8 +34,8 @@ impl Readiness {
 
     /// If the node has reason to think that it lacks something, where the stamps of that end.
     pub fn unverified_before(&self) -> Option<Slice> {
-        let may_lack_any =
-            self.pause.is_some() || self.hearsay.unfed > 0 || self.witnesses.values().any(|it| it.is_ahead());
+        let is_any_ahead = !self.grounds.is_whole && self.witnesses.values().any(Witness::is_ahead);
+        let may_lack_any = self.pause.is_some() || self.hearsay.unfed > 0 || is_any_ahead;
         let owed = self.tracker.gaps.awaited().filter_map(|it| Some(it.hull()?.end)).max();
         may_lack_any.then(|| self.latest_stamp()).max(self.absence.as_ref().map(|it| it.end)).max(owed)
     }

@@ -131,6 +131,9 @@ impl Exchange {
         catching_up: bool,
         goes_by_hearsay: bool,
     ) {
+        if self.milder.is_none() && self.dip.is_none() && self.heeded == self.heard {
+            return;
+        }
         let is_due = |at: Instant| is_covered(at) || !catching_up && now - at >= RETURN_TIME;
         self.heeded = self.milder.take_if(|(_, at)| is_due(*at)).map_or(self.heeded, |(word, _)| word);
         if let Some((since, waited)) = &mut self.dip {
@@ -173,6 +176,9 @@ impl Exchange {
     pub fn tell(&mut self, now: Instant, mut word: Word, is_faint: bool, unread: Option<SliceRange>) -> Vec<Message> {
         self.faint_since = self.faint_since.or(Some(now)).filter(|_| is_faint);
         word.unfed += u8::from(self.faint_since.is_some_and(|since| now - since >= FAINT_TIME));
+        if word == self.told && self.unread_told.is_none_or(|told| told == unread) {
+            return Vec::new();
+        }
         let harsher = word.on_top_of(self.told).caveat;
         if word.is_behind() && now - self.taken_back_at < TAKING_BACK_INTERVAL {
             word.caveat = harsher;
