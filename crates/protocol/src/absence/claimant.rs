@@ -31,9 +31,9 @@ const LAST_INTERVAL: Duration = Duration::from_secs(10);
 const _: () = assert!(ALONE_MAX + CONFIRMED_ONCE_MAX <= Holding::NAMES_MAX);
 
 pub(super) struct Claimant {
-    claim: Claim,
+    pub claim: Claim,
     /// It grows with each change of the claim, from 1.
-    version: u64,
+    pub version: u64,
     changed_at: Instant,
     ration: TokenBucket,
 }
@@ -42,14 +42,6 @@ impl Claimant {
     pub fn new(now: Instant) -> Self {
         let ration = TokenBucket::full(NAMES_SAVED_MAX, NAMES_PER_SECOND, now);
         Self { claim: Claim::default(), version: 1, changed_at: now, ration }
-    }
-
-    pub fn claim(&self) -> &Claim {
-        &self.claim
-    }
-
-    pub fn version(&self) -> u64 {
-        self.version
     }
 
     /// A name that is no longer needed is not taken back, since it costs a peer nothing once it has the transaction.

@@ -19,7 +19,8 @@ pub(super) const GAPS_MAX: usize = 512;
 pub(crate) struct Gaps {
     /// Oldest first.
     open: Vec<OpenGap>,
-    added_at: Instant,
+    /// When one was last added.
+    pub added_at: Instant,
     /// Where the living stamps began at the last tick.
     alive_from: Slice,
     /// The stamps of all of them, in order.
@@ -166,11 +167,6 @@ impl Gaps {
     /// A gap's hull as peers are told it. They see for themselves what expires, and would otherwise be told at every tick.
     pub fn told_hull(&self, gap: &OpenGap) -> Option<SliceRange> {
         gap.hull().map(|it| if it.start <= self.alive_from { SliceRange { start: Slice(0), ..it } } else { it })
-    }
-
-    /// When one was last added.
-    pub fn added_at(&self) -> Instant {
-        self.added_at
     }
 
     pub(super) fn check_invariants(&self) {

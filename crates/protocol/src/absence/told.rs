@@ -36,7 +36,7 @@ const COMPLETE_MAX: usize = 1024;
 pub(super) struct Told {
     link: Option<LinkId>,
     /// The far end of a circuit has none.
-    key: Option<NodeKey>,
+    pub key: Option<NodeKey>,
     linked_at: Instant,
     /// Where the flood's slices ended then.
     present_at_link: Slice,
@@ -52,7 +52,7 @@ pub(super) struct Told {
     differing: Spans,
     /// Whether the peer has probed the node on a link while it had room, or has been sent something that it lacked. Until then it
     /// does not believe the node or has no use for IDs, and on a thin line they would hold up what bears the node out.
-    is_heeded: bool,
+    pub is_heeded: bool,
     has_heard_echo: bool,
     /// The stamps whose first samples wait for that.
     deferred: Spans,
@@ -138,8 +138,8 @@ impl Told {
 
     /// The claim if that has changed, and the receipts.
     pub fn take_news(&mut self, claimant: &Claimant) -> Vec<Holding> {
-        let is_new = std::mem::replace(&mut self.claim, claimant.version()) != claimant.version();
-        let mut news = Vec::from_iter(is_new.then(|| Holding::Claim(claimant.claim().clone())));
+        let is_new = std::mem::replace(&mut self.claim, claimant.version) != claimant.version;
+        let mut news = Vec::from_iter(is_new.then(|| Holding::Claim(claimant.claim.clone())));
         let mut receipts = std::mem::take(&mut self.receipts);
         let is_heavy = std::mem::take(&mut self.flooded) > FLOODED_MAX;
         receipts.retain(|_| !is_heavy);
@@ -190,19 +190,6 @@ impl Told {
         }
         differing.iter().for_each(|&range| self.differing.enter(from.now, range));
         self.take_due(from)
-    }
-
-    pub fn key(&self) -> Option<NodeKey> {
-        self.key
-    }
-
-    pub fn is_heeded(&self) -> bool {
-        self.is_heeded
-    }
-
-    /// The peer has a use for IDs from now on.
-    pub fn heed(&mut self) {
-        self.is_heeded = true;
     }
 
     /// What has come due since the last call.

@@ -42,8 +42,8 @@ pub(super) struct Deliveries {
     /// Since when the node has lacked something that it has shown.
     lacking_since: Option<Instant>,
     distrusted_until: Instant,
-    /// That is for its own word, and not only for its delay.
-    has_lied: bool,
+    /// That is not only for its delay: it has itself said that it has nothing to send of what it shows.
+    pub has_lied: bool,
 }
 
 impl Deliveries {
@@ -97,11 +97,6 @@ impl Deliveries {
             self.distrusted_until = now + DISTRUST_TIME;
         }
         self.has_lied &= self.is_distrusted(now);
-    }
-
-    /// Whether it has itself said that it has nothing to send of what it shows.
-    pub fn has_disowned(&self) -> bool {
-        self.has_lied
     }
 
     pub fn is_distrusted(&self, now: Instant) -> bool {

@@ -4,7 +4,7 @@
 //! has lost, and nobody can deliver that. In between, that peer's own "no" will do for a 404, as if it had never left.
 
 use std::time::Duration;
-use tidewire_transaction::{Slice, TransactionId};
+use tidewire_transaction::Slice;
 
 use super::ahead::Weight;
 use super::record::OVERDUE;
@@ -80,7 +80,7 @@ impl Readiness {
         // What is not yet overdue is mostly about to come, so it is not worth keeping against a crash.
         let is_due =
             record.is_unheard() || record.is_lacking(now) || deliveries.is_amid_backlog(now, false) || account.is_due();
-        let is_mere_claim = it.is_stranger || it.is_outvoted || deliveries.has_disowned();
+        let is_mere_claim = it.is_stranger || it.is_outvoted || deliveries.has_lied;
         let weight = if is_mere_claim { self.least_weight(now, it) } else { Some(Weight::Any) };
         let least = if owes_all { Some(Weight::Any) } else { weight.filter(|_| is_due || self.ledger.is_last) };
         let is_awaited = is_certain || it.is_lost && it.is_trusted && least == Some(Weight::Any);
@@ -146,7 +146,7 @@ impl Readiness {
     }
 
     fn end_gaps_of_returned(&mut self, now: Instant) {
-        let is_stale = now - self.tracker.gaps.added_at() >= TIMEOUT;
+        let is_stale = now - self.tracker.gaps.added_at >= TIMEOUT;
         let times = Vec::from_iter(self.witnesses.values().map(|it| self.ends_gaps_from(it)));
         for (it, from) in self.witnesses.values_mut().zip(times) {
             it.was_out_of_sight &= !it.cover.is_as_of(self.returned.0);
@@ -171,7 +171,7 @@ impl Readiness {
 
     /// The time as of which a peer has to be covered for that. It may be back before its last link has ended.
     pub(super) fn ends_gaps_from(&self, witness: &Witness) -> Instant {
-        self.tracker.gaps.added_at().max(self.returned.0).max(witness.word.readable_from)
+        self.tracker.gaps.added_at.max(self.returned.0).max(witness.word.readable_from)
     }
 
     /// Finds the peers that are back. A key alone does not show that, until the peer has had its turn to prove a namesake.
@@ -185,11 +185,6 @@ impl Readiness {
             let mut linked = self.witnesses.values_mut().filter(|it| self.refuted_lag.is_none() && !it.is_outvoted);
             linked.find(|it| it.identity.is(peer) && is_surely_it(it)).map(|it| it.is_back = true).is_some()
         });
-    }
-
-    /// See [`Relay::note_import`](crate::Relay::note_import).
-    pub fn imported(&mut self, runs: &[crate::wire::Source], ids: &[TransactionId]) -> Vec<TransactionId> {
-        self.tracker.gaps.imported(runs, ids)
     }
 
     // What the operator sees.
@@ -210,20 +205,6 @@ impl Readiness {
         self.plan(now);
         self.record_gaps(now);
         forgotten
-    }
-
-    /// Where the living stamps began when a gap last expired [unpaid](super::unpaid).
-    pub fn unpaid_before(&self) -> Slice {
-        self.unpaid.before()
-    }
-
-    /// The same of earlier runs.
-    pub fn recall_unpaid(&mut self, before: Slice) {
-        self.unpaid.recalled = before;
-    }
-
-    pub fn recalled_unpaid(&self) -> Slice {
-        self.unpaid.recalled
     }
 
     // Visits.

@@ -79,20 +79,10 @@ impl Readiness {
         self.tracker.admitted(now, entry, origin, self.present);
     }
 
-    /// The pool has lost something in a slice, or has got something back there.
-    pub fn damaged(&mut self, now: Instant, slice: Slice) {
-        self.tracker.damaged(now, slice);
-    }
-
     /// A peer has sent its receipts for these first hops.
     pub fn receipted<'a>(&mut self, now: Instant, link: LinkId, entries: impl Iterator<Item = &'a Entry>) {
         let Some(it) = self.witnesses.get(&link) else { return };
         entries.for_each(|entry| self.tracker.receipted(now, it.identity.key, entry));
-    }
-
-    /// A peer has been found to hold all that the node did in these ranges at that time.
-    pub fn confirmed(&mut self, now: Instant, link: LinkId, as_of: Instant, ranges: &[SliceRange]) {
-        self.tracker.confirmed(now, link, as_of, ranges);
     }
 
     /// The node is about to answer the zones of a probe so.
@@ -110,7 +100,7 @@ impl Readiness {
         };
         let same = &ranges(|query, it| *it == Parts::Same && query.method != Method::Count);
         let differing = &ranges(|_, it| !matches!(it, Parts::Same | Parts::Refused));
-        self.confirmed(context.now, link, context.now, same);
+        self.tracker.confirmed(context.now, link, context.now, same);
         self.tracker.covered(link, context.now, same);
         let has_answered = |key| self.witnesses.values().any(|it| it.identity.key == key && it.record.has_answered);
         if !differing.is_empty() && self.witnesses.get(&link).is_some_and(|it| !has_answered(it.identity.key)) {
@@ -137,20 +127,6 @@ impl Readiness {
         for link in Vec::from_iter(self.witnesses.iter().map(|(&link, _)| link).chain(self.uncrossed.links())) {
             self.tell_ids(context, holdings, link, Occasion::Tick);
         }
-    }
-
-    /// A peer is being sent something that it lacks, or has room and has probed the node on a link.
-    pub fn heed(&mut self, link: LinkId) {
-        self.tracker.heed(link);
-    }
-
-    pub fn note_uplink(&mut self, is_thin: bool) {
-        self.tracker.note_uplink(is_thin);
-    }
-
-    /// The node follows these peers' logs in these stamps, and has not reached the end.
-    pub fn following(&mut self, cursors: impl Iterator<Item = (LinkId, SliceRange)>) {
-        self.tracker.following(cursors);
     }
 
     pub fn receive_holding(&mut self, now: Instant, holdings: &Holdings<impl Pool>, link: LinkId, it: Holding) {
@@ -183,11 +159,6 @@ impl Readiness {
     pub fn marked(&mut self, now: Instant, span: SliceRange, link: LinkId, ids: impl Iterator<Item = TransactionId>) {
         let ids = ids.map(|id| HalfId::of(&id)).filter(|id| span.contains(id.slice));
         self.tracker.with(link, |it| it.marked(now, ids));
-    }
-
-    /// Gives a peer the node's claim if that has changed, and its receipts.
-    pub(super) fn tell_holding(&mut self, context: &mut Context, link: LinkId) {
-        self.tracker.take_news(link).into_iter().for_each(|it| context.send(link, Message::Holding(Box::new(it))));
     }
 
     pub(super) fn open_account(&mut self, now: Instant, link: LinkId, peer: &Peer) {

@@ -97,7 +97,7 @@ impl Readiness {
         let is_owed =
             if spares_returned { self.tracker.gaps.are_out_of_reach(stamps) } else { self.tracker.gaps.touch(stamps) };
         let binds = |gap: &OpenGap| {
-            !(gap.is_back() && spares_returned) && touches(&gap.stamps, stamps) && !self.is_spared(asker, gap)
+            !(gap.is_back && spares_returned) && touches(&gap.stamps, stamps) && !self.is_spared(asker, gap)
         };
         is_owed && self.tracker.gaps.iter().any(binds)
             || meets(self.uncrossed(), stamps)

@@ -10,7 +10,7 @@ use crate::absence::Gaps;
 use crate::{Instant, SliceRange};
 
 #[derive(Default)]
-pub(super) struct Unpaid {
+pub(crate) struct Unpaid {
     owed_since: Option<Instant>,
     /// Where the living stamps began at the last look.
     alive_from: Slice,
@@ -21,6 +21,7 @@ pub(super) struct Unpaid {
 }
 
 impl Unpaid {
+    /// Where the living stamps began when a gap last expired so.
     pub fn before(&self) -> Slice {
         self.expired_before.max(if self.recalled <= self.alive_from { self.recalled } else { Slice(0) })
     }

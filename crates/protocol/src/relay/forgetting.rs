@@ -23,7 +23,7 @@ impl<P: Pool> Relay<P> {
 
     /// The pool of these runs, which has these IDs, has been imported whole. Returns the IDs that would end further gaps if it has them.
     pub fn note_import(&mut self, runs: &[Source], ids: &[TransactionId]) -> Vec<TransactionId> {
-        self.repair.readiness.imported(runs, ids)
+        self.repair.readiness.tracker.gaps.imported(runs, ids)
     }
 
     /// Forgets the IDs that peers have named, and that should have come by now. Returns how many.

@@ -33,7 +33,7 @@ impl Repair {
     ) {
         let (now, replay) = (context.now, &mut self.replay);
         replay.review(context, links, holdings, around);
-        self.readiness.following(replay.cursors());
+        self.readiness.tracker.following(replay.cursors());
         let pressure = replay.pressure();
         if pressure.is_congested(now) {
             holdings.orphans.note_congestion();
