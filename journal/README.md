@@ -65,6 +65,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [lost-sites](decisions/lost-sites.md) | A gap for the last peer of a side, and why a gap for each differing hash lost |
 | [all-that-was-shown](decisions/all-that-was-shown.md) | Why announcements and differing hashes stay owed after all, and what that costs |
 | [gaps-at-a-start](decisions/gaps-at-a-start.md) | What a stop saves of what is in flight, and why that no longer has peers refuse |
+| [cost-of-evidence](decisions/cost-of-evidence.md) | What gaps cost for each link, in a calm network and after a common restart, and what has gone of that |
 | [showing-gaps](decisions/showing-gaps.md) | Digests that leave out gaps and can be compared, saving gaps, and ending them on a running node |
 | [covering-a-stopping-peer](decisions/covering-a-stopping-peer.md) | Why a clean stop under load left lasting debts |
 | [spreading-doubt](decisions/spreading-doubt.md) | Why one unsure node stopped all others, and what `/readyz` says of a backlog |

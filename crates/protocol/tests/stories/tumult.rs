@@ -141,9 +141,7 @@ fn refusing_after_a_tumult(seed: u64) -> Vec<usize> {
     refusing
 }
 
-/// A known issue: `journal/bugs/open/T600-gap-though-nothing-is-lost.md`.
 #[test]
-#[should_panic(expected = "these seeds leave these nodes refusing")]
 fn once_many_faults_are_over_all_nodes_give_digests() {
     let seeds = std::env::var("SEEDS").unwrap_or("1..3".into());
     let seeds = seeds.split_once("..").map(|(first, end)| first.parse().unwrap()..end.parse().unwrap()).unwrap();

@@ -1,0 +1,49 @@
+# What evidence costs for each link
+
+**Status:** current.
+
+**Problem.** [Gaps](evidence.md) are worked out for each link, in each tick, and saved for all links at once. In a calm network that was a fifth of the relay thread. After [a common restart](common-restart.md), recording and saving them was 42% of the machine.
+
+All figures are from two cores of a crowded Xeon, with thin LTO and frame pointers.
+
+## A calm network
+
+`scenarios/peak.toml` at 300 tx/s. Shares of the relay thread, by `perf`, with 80 nodes before and 40 after. Next to nothing is saved there, and nothing is sent for evidence that was not before.
+
+| What, in each tick | Before | Change | After |
+|---|---|---|---|
+| Looking for IDs that are due | 2.9% | It returns at once if no range waits | 0.1% |
+| Applying each link's last cover again, and comparisons' ranges one by one | 1.7% | Once for each new cover. Neighbouring ranges are joined | 0.1% |
+| Expiring and reviewing each account | 2.1% | An account that shows nothing is skipped. A set of ranges is a sorted list, and no longer a tree | 0.8% |
+| The stamps that each link would leave | 0.9% | Hulls, without building the gaps | 0.3% |
+| Who is linked and live | 1.2% | Built again only when that changes | 0.5% |
+| Telling each peer its word | 1.2% | It returns at once if nothing has changed | 0.5% |
+| Asking for names | 1.1% | Only on a link with claims | 0.3% |
+| Whether any peer is ahead, for each link | 0.4% | Known from the last tick | 0.1% |
+| **All of `absence`, `readiness`, `check`, `denial` and the saver** | **19.1%** | | **8.5%** |
+
+Side by side with 18 nodes, a listener's relay thread took 28.9 and 30.7 ms a second, for 31.0 and 31.4, and a dialler's 13.7 twice, for 14.2 and 14.3. What is left is flat. The most is 1.3%, for answering probes.
+
+## A common restart
+
+`scenarios/common-restart.toml` with 48 nodes at 900 tx/s, which none of these builds recovers from. Shares of the machine, over 12 s:
+
+| | Recording | Saving | A record, and saves a second |
+|---|---|---|---|
+| Before | 12% | 29% | |
+| A link's first gap is appended, and no other link is looked at. Links beyond a budget are abridged. A large record waits | 4% | 18% | 220 to 440 kB, 2 to 4.5 |
+| **If all do not fit, each link gets 64 IDs or is abridged** | 3% | 13% | Mostly 23 to 120 kB, 5 to 10 |
+
+A record now also waits 4 µs for each byte beyond 16 kB, and 0.5 s at most. With 36 nodes at 500 tx/s, that build healed in 23.8 s, with 6% for saving. Before, the backlog still grew after 25 s, with 27%. Each ran once.
+
+## What that gives up
+
+- **An abridged link has one gap, which only its peer's return ends.** That is no weaker, and it replaces the thinning of samples, which was. It shows only if the node crashes while its links hold over 5,120 IDs of evidence, and that peer never returns.
+  A link with over 32 hashes was already saved so.
+- **A new peer's first gap waits up to 0.5 s if the record is large,** as all its later ones did. That is part of [W1830](../bugs/open/W1830-last-seconds-before-a-crash.md).
+
+## Wrong guesses
+
+- **That the first links should keep their details.** That filled the budget in every record. And details for three links of twenty spare no refusal.
+- **That smaller records are all it takes.** They were then saved twice as often.
+- **That this cures the collapse.** It moves the edge. Beyond that, samples and handshakes take the time that saving did.
