@@ -105,7 +105,7 @@ impl Readiness {
         let has_answered = |key| self.witnesses.values().any(|it| it.identity.key == key && it.record.has_answered);
         if !differing.is_empty() && self.witnesses.get(&link).is_some_and(|it| !has_answered(it.identity.key)) {
             let differing = intersection(differing, &[self.all_stamps()]);
-            self.tracker.with(link, |it| it.probe_differs(context.now, &differing));
+            self.tracker.with(link, |it| differing.iter().for_each(|&range| it.probed.enter(context.now, range)));
         }
         self.tell_ids(context, holdings, link, Occasion::Echoing { same, differing });
     }
