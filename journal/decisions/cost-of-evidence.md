@@ -36,6 +36,15 @@ Side by side with 18 nodes, a listener's relay thread took 28.9 and 30.7 ms a se
 
 A record now also waits 4 µs for each byte beyond 16 kB, and 0.5 s at most. With 36 nodes at 500 tx/s, that build healed in 23.8 s, with 6% for saving. Before, the backlog still grew after 25 s, with 27%. Each ran once.
 
+## A heal
+
+`scenarios/wallets-partition.toml` with 26 nodes, 1,500 tx/s and a cut of 30 s, once each. The same code took 12.1% of the relay thread, for 14.9%, and the saver's threads 5.0% of the machine, for 5.7%. The heal took 30.4 s, for 29.3 s.
+So with few links little has changed: all their evidence fits in the record, which is written twice a second.
+
+## The search
+
+The oracle found no wrong answer in 400 usual worlds from 1,831,000, nor in 300 loss worlds from 41,000,000. In 1 and 24 of those a node stays unsure after a loss. It was 23 of the latter before.
+
 ## What that gives up
 
 - **An abridged link has one gap, which only its peer's return ends.** That is no weaker, and it replaces the thinning of samples, which was. It shows only if the node crashes while its links hold over 5,120 IDs of evidence, and that peer never returns.
