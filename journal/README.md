@@ -153,6 +153,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [own-code-measured](decisions/own-code-measured.md) | What the free lists and our own SHA-256 each save by themselves |
 | [cost-before-the-first-payment](decisions/cost-before-the-first-payment.md) | What a lightly loaded node spends its time on, and what each saving would cost |
 | [flat-profile](decisions/flat-profile.md), [cache-misses](decisions/cache-misses.md) | Many small cuts in CPU, and an aim that was missed |
+| [what-a-link-costs](decisions/what-a-link-costs.md) | Wake-ups, packets and ticks in a calm network, and what each longer wait would save |
 | [lanes](decisions/lanes.md) | BBR, and more than one connection for a link |
 | [narrow-paths](decisions/narrow-paths.md) | Finding that a path drops large packets |
 | [cold-caches](decisions/cold-caches.md) | Batches into the store, huge pages and fewer look-ups: a quarter less CPU, and why not more |
