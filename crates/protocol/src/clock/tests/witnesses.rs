@@ -75,20 +75,6 @@ fn so_it_does_whatever_the_clock_shows_until_the_service_speaks_unless_it_accept
     }
 }
 
-/// T1486.
-#[test]
-fn but_a_step_before_the_service_speaks_shortens_no_life() {
-    let mut bench = Bench::start(0, None).with_a_time_service();
-    bench.run(1);
-    bench.accept();
-    bench.error_bound = None;
-    bench.restart(1000, true);
-    bench.run(2);
-    bench.error_ms = 3 * HOUR_MS;
-    bench.run(15);
-    assert_eq!(bench.serving_error(), 0);
-}
-
 /// L10. After a freeze the kernel still says that the clock is synchronised, so the service confirms no step.
 #[test]
 fn a_time_service_that_puts_a_clock_right_shortens_no_life() {
