@@ -4,7 +4,7 @@
 
 - **The problem.** At 300 tx/s a listener with 80 links took 38 ms a second, nearly none of it for payments. The aim was 60% of 0.3.0's time there, and 70% at the peak.
 - **The choice.** Do less for each message and each tick, and change no timing. Every longer wait that was tried saves more, and costs delivery or a bound.
-- **The number.** These changes alone take 8% off a node at 300 tx/s. [The figures of all changes together](cheaper-nodes.md) are elsewhere.
+- **The number.** These changes alone take 8% off a node at 300 tx/s.
 
 All figures are from six shared cores of a virtual Xeon, with thin LTO and pools in memory, while compilers ran on the others. *Light* is `peak.toml` with 80 nodes at 300 tx/s, and *peak* has 30 to 36 nodes at 7,000.
 
