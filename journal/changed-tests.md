@@ -1387,3 +1387,4 @@ A second reader found those as strict, with one loss. Each story under T600 stop
 | `nor_do_outages_of_any_length_and_files_that_vanish_and_return` | It failed under load, in 0.3.0 too: 20 of 347 runs of seeds 13 and 42, with 80 at once on four cores. The first guess was an image taken while the roll was written, but the state lasted. A growing file was away at a start that missed nothing, and returned under the running store, so `verify` called it unlisted. The test now removes such a file and imports nothing from it, before it checks that all acknowledged transactions are held. Then 0 of 323 runs failed | Not yet. It no longer objects to an unlisted file that has been away |
 | `nor_if_it_has_been_linked_for_long` | It asked at one instant whether the node is whole. Beside a peer that never pulls, the node was not for 16 of 200 s before the fix of W1474, which moved one such episode to that instant. It now allows 25 of 200, wants all payments 100 s sooner, and forbids 404s for 100 s longer | Not yet |
 | `only_one_stream_stalls` | Its proxy knew a stream only at a connection's start, and so missed TypeScript's, which Node.js opens on a used one. It now stalls those too | Not yet |
+| `a_partition_behind_a_load_balancer_heals_although_each_side_has_filled_its_links` | Its set-up required all links to be filled after ten minutes, which is the balancer's luck, and failed once other random draws were made. The cut now goes on until they are, for an hour at most. The limit on the heal is the same | Not yet |

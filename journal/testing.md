@@ -1093,3 +1093,8 @@ All had development builds. `a_fixed_set_of_seeds…` failed before [T770](bugs/
 ## 0.3.0
 
 Its checks have [a page of their own](checking-0-3-0.md).
+
+## Heals in step
+
+The oracle on `8a5dce05`, 600 fresh seeds from 8800000: **nine fail, and each does so at the same moment without that commit.** Six stay unsure after a loss, and 8800024 and 8800499 are late.
+In 8800420 a node is **ready without 61 payments** that its only peer, which is full and has a cap of 100 kB/s, is still sending. It looks like [W187](bugs/open/W187-ready-though-behind.md), and was not traced.

@@ -1,6 +1,6 @@
 # Where the time of a heal goes
 
-**Status:** its findings are current, and most of its changes are [held back](#held-back). It follows [the replay](replay.md), which took 29 to 40 s on 80 real nodes where its trial had taken 15 to 25.
+**Status:** its findings are current, and most of its changes were [held back](#held-back) until [heals-in-step](heals-in-step.md). It follows [the replay](replay.md), which took 29 to 40 s on 80 real nodes where its trial had taken 15 to 25.
 
 - **How it was found.** Each node wrote a line twice a second: its lanes and their states, what had come by lane, pull and flood, and what it still lacked. These were summed over the nodes, beside the processor time of each thread.
 - **The choice.** Six small changes, and no new mechanism. The trial's lanes for live stamps and its room for children were not built.

@@ -1,7 +1,7 @@
 # T37: a heal that took over 20 s on busy processors collapsed
 
 - **Kind:** Late payments
-- **Summary:** With a fifth of a core for each node, a long heal is late: 37 to 49 s with chains, and 40 s with very uneven sides. Up to 2% of answers are `busy` meanwhile.
+- **Summary:** With a fifth of a core for each node, a long heal is late: 26 to 31 s with chains, about 40 s with very uneven sides, and up to 48 s with three. New payments can take 20 s meanwhile.
 - **State:** open on crowded processors, and [fixed for a single node](#one-node-is-in-time-again). One cause is fixed, which came with the fix of [T7](T7-heal-short-of-processor-time.md), and [part of another](#bookkeeping-that-grew-with-the-links). The real case [still failed](#still-open) after each. After [the last fixes](#a-search-for-each-late-payment-and-a-window-that-shut) it healed in 32 and 38 s.
 - **Test:** `heals::such_a_heal_should_take_thirty_seconds` is expected to fail: a simulated heal with a ninth of a core takes 32.9 s. Only real nodes show it with a fifth. Several tests that this page names went with the rules that they showed.
 - **How it showed:** `fleet-partition.toml` on 80 real nodes and 16 cores, with `--set network.listening=0.45`. `4d7d72a` healed in 33.7 s. `f97a773` had not healed when the run ended, 48 s after the cut, and turned 11% of submissions away, or 60% on a noisier machine.
@@ -188,3 +188,10 @@ One node on 100 Mbit/s took 40 to 50 s with chains, where `c1710f9c` took under 
 - **Test.** `in_a_congested_catch_up_new_orphans_are_paid_for_and_samples_do_not_grow_with_the_links` and `no_round_is_used_up_amid_a_heal` show two of the rules. Only real runs show the other two.
 - **Still open.** With builds of the dev profile, 80 nodes take 39 to 42 s with chains and 36 to 40 s without. `16d6c9c3` takes 55 to 57 s, and 44 s or more.
 - **Apart from this,** a node that joins empty on a slow line gets new payments late ([T315](T315-empty-node-on-a-slow-line.md)).
+
+## In step
+
+[Nodes that finished early](../../decisions/heals-in-step.md) slowed the others. Eighty nodes with chains now take 30.6 s where they took 43.9, with uneven sides 42.5 s for 50.7, and with three sides 47 s as before. That page says what stands in the way.
+
+- **Test.** `a_new_link_takes_no_old_ones_place_until_it_has_had_time_to_show_a_backlog`, `orphans_keep_their_limit_beside_a_catch_up_that_the_flood_outruns` and `only_a_starved_replay_holds_back_a_follower_that_is_ahead` show three of the rules. Only real runs show the time.
+- **Cost.** Whoever feeds a congested node old stamps can delay its batches by 100 ms. If it is also short of time, 2,000 a second make it tick less often, and slow its followers until they turn elsewhere.

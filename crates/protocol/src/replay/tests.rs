@@ -7,10 +7,10 @@ use rand_chacha::ChaCha8Rng;
 use std::collections::VecDeque;
 use tidewire_transaction::{Slice, Transaction};
 
-use super::Followers;
 use super::landmarks::{self, Start};
 use super::queue::Queue;
 use super::supplier::{Aim, End, Supplier, Terms};
+use super::{Fate, Followers, Replayer, Surroundings};
 use crate::context::work::Work;
 use crate::testing::*;
 use crate::wire::{Landmarks, Replay};
@@ -158,4 +158,36 @@ fn a_sample_weighs_as_much_as_the_log_and_is_densest_at_its_ends() {
     let weights = Vec::from_iter(landmarks.iter().map(|it| it.weight));
     assert_eq!((weights.len(), weights.iter().sum::<u64>()), (Landmarks::MAX - 1, 600));
     assert!(weights[0] == 1 && weights[weights.len() - 1] <= 2 && weights[weights.len() / 2] > 5, "{weights:?}");
+}
+
+/// T37. The node's own replay has come to the stamps of a minute ago.
+#[test]
+fn only_a_starved_replay_holds_back_a_follower_that_is_ahead() {
+    for (is_short_of_time, are_queues_common) in [(true, false), (false, true), (false, false)] {
+        let (mut bench, own) = (Bench::new(1), slice_before(1000));
+        let (now, mut replay) = (bench.now(), Replayer::new(bench.now()));
+        let last = Some(bench.holdings.admit(&transaction(own, 0), START_MS));
+        replay.begin(&mut bench.context);
+        replay.note_fate(now, ALICE, &Fate { admitted: 4000, last, ..Fate::default() });
+        replay.border = slice_before(80);
+        let around = Surroundings {
+            live: SliceRange::ALL,
+            border: replay.border,
+            present: slice_before(0),
+            is_short_of_time,
+            is_late: false,
+            puts_backlog_first: false,
+            repair_rate: 0.0,
+            are_queues_common,
+            may_be_withheld: false,
+            is_flooding: &|_| false,
+            carries_flood: &|_| false,
+            is_served: &|_| false,
+            owed_in_return: &|_, _| 0,
+        };
+        replay.pressure.tick(now, true, &around);
+        let are_held_back = [1200, 980, 800].map(|age| replay.is_outrun_at(now, slice_before(age)));
+        assert_eq!(are_held_back, [false, false, is_short_of_time]);
+        assert!(!replay.is_outrun_at(now + ms(2000), slice_before(800)), "its own replay has stalled");
+    }
 }
