@@ -1,23 +1,22 @@
 //! `tidewire get`: IDs in, payloads out.
 //!
-//! Each ID takes a request. So while all are found, those behind the one whose turn it is are asked for too. Such an answer
-//! counts only if it is the transaction. Any other is asked for again in its turn.
+//! Each ID takes a request, so while all are found, a growing group is asked for at once. Such an answer counts only if it is the
+//! transaction. Any other is asked for again alone, since the group itself may have been in its way.
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
-use std::collections::VecDeque;
+use futures_util::future::join_all;
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 use tidewire_client::{Error, Network, Setback, Transaction, TransactionId, Unavailable};
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
 
 use super::format::OutputFlags;
 use super::{NetworkFlags, Outcome, lines};
 
-/// So many may be asked for before their turn, each over a connection of its own. Each prompt answer allows one more.
-const AHEAD_MAX: usize = 32;
+/// Each of a group takes a connection.
+const GROUP_MAX: usize = 32;
 /// A slower answer may mean that the line is full, and then each request would only wait behind the others.
 const PROMPT_WITHIN: Duration = Duration::from_secs(1);
 
@@ -43,81 +42,61 @@ pub fn run(flags: Flags) -> ExitCode {
 fn get(flags: Flags) -> Result<Outcome> {
     let (network, runtime) = flags.network.open()?;
     // Reading has a thread of its own, so that an answer is printed without waiting for the next line of input.
-    let (queue, input) = mpsc::channel(32 * AHEAD_MAX);
+    let (queue, mut input) = mpsc::channel(32 * GROUP_MAX);
     std::thread::spawn(move || given_or_piped(flags.ids).try_for_each(|id| queue.blocking_send(id)).is_ok());
-    let turns = Turns { network, input, ahead: VecDeque::new(), window: 0 };
-    runtime.block_on(print(turns, flags.wait, &flags.output))
-}
-
-async fn print(mut turns: Turns, wait: Duration, flags: &OutputFlags) -> Result<Outcome> {
     let (mut outcome, mut output) = (Outcome::Done, io::stdout().lock());
-    while let Some((id, early)) = turns.next().await {
-        let Ok(id) = id.inspect_err(|error| outcome = outcome.max(Outcome::report(error))) else { continue };
-        let lack = match turns.fetch(id, early, wait).await {
-            Ok(Some(transaction)) => flags.write(&mut output, &transaction, None).map(|()| None)?,
-            Ok(None) => Some("it has not arrived, or has expired"),
-            Err(why) if is_void(&why) => Some("it is void"),
-            Err(why) => return Err(why).context(format!("there is no answer for {id}, and none behind it is printed")),
-        };
-        if let Some(why) = lack {
-            outcome = outcome.max(Outcome::report(&anyhow!("{id} is not held: {why}")));
+    let (mut group, mut size, mut size_max) = (Vec::new(), 1, GROUP_MAX);
+    while input.blocking_recv_many(&mut group, size) > 0 {
+        let (began, count) = (Instant::now(), group.len());
+        let mut found =
+            if count > 1 { runtime.block_on(ask_together(&network, &group)) } else { Vec::new() }.into_iter();
+        let mut are_all_held = true;
+        for (id, early) in group.drain(..).map(|id| (id, found.next())) {
+            let Ok(id) = id.inspect_err(|error| outcome = outcome.max(Outcome::report(error))) else { continue };
+            let was_missed = matches!(early, Some(None));
+            let answer = match early.flatten() {
+                Some(transaction) => Ok(Some(transaction)),
+                None => runtime.block_on(network.wait_for(&id, flags.wait)),
+            };
+            match held_or_why_not(answer)
+                .with_context(|| format!("there is no answer for {id}, and none behind it is printed"))?
+            {
+                Ok(transaction) => {
+                    // The group may have been too large for one of the customer's limits.
+                    size_max = if was_missed { size_max.min(count / 2) } else { size_max };
+                    flags.output.write(&mut output, &transaction, None)?;
+                }
+                Err(why) => {
+                    outcome = outcome.max(Outcome::report(&anyhow!("{id} is not held: {why}")));
+                    are_all_held = false;
+                }
+            }
+            output.flush()?;
         }
-        output.flush()?;
+        size = if are_all_held && began.elapsed() < PROMPT_WITHIN { size_max.min(2 * size) } else { 1 };
     }
     Ok(outcome)
 }
 
-fn is_void(why: &Unavailable) -> bool {
-    why.setbacks.iter().any(|(_, it)| matches!(it, Setback::Failed(Error::Refused { status: 410, .. })))
+/// Those that a node gives at the first try.
+async fn ask_together(network: &Network, ids: &[Result<TransactionId>]) -> Vec<Option<Transaction>> {
+    let network = network.clone().with_patience(Duration::ZERO);
+    let ids = Vec::from_iter(ids.iter().map(|id| id.as_ref().ok().copied()));
+    // On the runtime's own thread, no answer has to wake this one.
+    let all = tokio::spawn(async move {
+        let network = &network;
+        join_all(ids.into_iter().map(|id| async move { network.transaction(&id?).await.ok()? })).await
+    });
+    all.await.unwrap_or_default()
 }
 
-/// A request that has left before its turn.
-type Early = (Instant, JoinHandle<Option<Transaction>>);
-
-struct Turns {
-    network: Network,
-    input: mpsc::Receiver<Result<TransactionId>>,
-    ahead: VecDeque<(Result<TransactionId>, Option<Early>)>,
-    window: usize,
-}
-
-impl Turns {
-    async fn next(&mut self) -> Option<(Result<TransactionId>, Option<Early>)> {
-        let turn = match self.ahead.pop_front() {
-            Some(turn) => turn,
-            None => (self.input.recv().await?, None),
-        };
-        while self.ahead.len() < self.window
-            && let Ok(id) = self.input.try_recv()
-        {
-            let network = self.network.clone().with_patience(Duration::ZERO);
-            let ask = |id| tokio::spawn(async move { network.transaction(&id).await.ok()? });
-            let early = id.as_ref().ok().map(|&id| (Instant::now(), ask(id)));
-            self.ahead.push_back((id, early));
-        }
-        Some(turn)
-    }
-
-    async fn fetch(
-        &mut self,
-        id: TransactionId,
-        early: Option<Early>,
-        wait: Duration,
-    ) -> Result<Option<Transaction>, Unavailable> {
-        if let Some((asked_at, early)) = early {
-            let found = early.await.ok().flatten();
-            self.note(found.is_some(), asked_at);
-            if found.is_some() {
-                return Ok(found);
-            }
-        }
-        let (asked_at, found) = (Instant::now(), self.network.wait_for(&id, wait).await);
-        self.note(matches!(found, Ok(Some(_))), asked_at);
-        found
-    }
-
-    fn note(&mut self, is_found: bool, asked_at: Instant) {
-        self.window = if is_found && asked_at.elapsed() < PROMPT_WITHIN { AHEAD_MAX.min(self.window + 1) } else { 0 };
+fn held_or_why_not(
+    answer: Result<Option<Transaction>, Unavailable>,
+) -> Result<Result<Transaction, &'static str>, Unavailable> {
+    let is_void = |setback: &Setback| matches!(setback, Setback::Failed(Error::Refused { status: 410, .. }));
+    match answer {
+        Err(why) if why.setbacks.iter().any(|(_, it)| is_void(it)) => Ok(Err("it is void")),
+        answer => Ok(answer?.ok_or("it has not arrived, or has expired")),
     }
 }
 
