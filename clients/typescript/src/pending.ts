@@ -28,17 +28,20 @@ export interface Setback {
   retryAfterMs?: number;
 }
 
-/** Its `result` is a member of its own, so that a copy has it too. */
+const HEED = Symbol();
+
+/** Its `result` is a member of its own, so that a copy has it too. That may be read through a proxy, which has no private members. */
 class Handle implements Submission {
   static readonly #RESULT = {
     enumerable: true,
     get(this: Handle) {
-      return this.#heed();
+      return this[HEED]();
     },
   };
 
   id: string;
   declare readonly result: Promise<string>;
+  readonly [HEED] = () => this.#heed();
   #result: Promise<string> | undefined;
   #settle: ((outcome: string | Promise<string>) => void) | undefined;
   #outcome: string | Error | undefined;
