@@ -107,6 +107,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [gateway-threads](decisions/gateway-threads.md) | 100,000 single submissions a second, with no more threads at an ordinary node |
 | [one-sync](decisions/one-sync.md) | An OK after one sync, in prepared space, and a quick receipt |
 | [edge-measured](decisions/edge-measured.md) | What a gateway, a ledger and a customer get, and what bounds it |
+| [speed-of-the-clients](decisions/speed-of-the-clients.md) | What a payment costs the commands and the packages |
 | [signatures-in-a-heal](decisions/signatures-in-a-heal.md) | Validating a backlog on every core |
 | [node-threads](decisions/node-threads.md), [node-encryption](decisions/node-encryption.md), [node-api](decisions/node-api.md) | Threads, encryption of links, and the API's memory |
 | [api-refusals](decisions/api-refusals.md) | Three cases in which the API refuses rather than mislead |

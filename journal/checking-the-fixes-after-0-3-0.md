@@ -38,3 +38,13 @@ The fixes of these finds have had no tester of their own.
 - A balancer that repeats a request at a second node can turn "stored" into `not_stored`.
 - The first burst of a dialler that has never delivered anything is denied if it dies. The promises may except that, as a stranger's.
 - Worlds 620015 and 620079 of the oracle refuse, and 620030 is late.
+
+## Leads in the clients that were followed
+
+W1780 to W1782, H1783 and T1784 came of them. These did not lead to a change, and were judged by reading:
+
+- A package remembers not to ask a short question of a node that was twice silent. A later freeze then costs one batch's timeout. To forget that at the next answer would slow it behind a balancer that takes turns.
+- With `copies`, the Rust client may offer one batch to a node that has frozen during a reading of the time. That try marks it, so it happens once.
+- `revoke` exits with 3 while a stopped spare's proxy answers 502. That is true: it cannot know that the node is not running.
+
+Payloads as lines, hex and base64, lists of IDs, tokens, secret keys and settings were also tried as people save them, in about 110 variants. None was misread.

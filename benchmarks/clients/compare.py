@@ -119,5 +119,6 @@ SECRET = (ROOT / "alice").read_text()
 print("| Client | Job | Payments | Version | µs for each | Of processor time |")
 for client in ("command", "python", "typescript"):
     for job, (_, line) in JOBS.items():
-        if (line if client == "command" else job not in NOT_IN_PACKAGES) and {client, job} >= set(options.words):
+        is_possible = line if client == "command" else job not in NOT_IN_PACKAGES and (client, job) != ("typescript", "as-completed")
+        if is_possible and {client, job} >= set(options.words):
             print_row(client, job)

@@ -13,6 +13,7 @@ The node remembers which tag had the first OK of each of the last 57,000 or more
 
 - It does so only if no node can hold its own earlier try. Otherwise two clients that are each first at one node could both give way, and two payments would be three.
 - Saved transactions and ancestors go without a tag, since they may be the very payment of another process.
+  For a batch of both kinds, the header [says which members](../bugs/closed/T1601-chain-with-anothers-links.md) it is for.
 - The tag is noted at the OK, and not on arrival. A client that is refused must not displace one that is accepted.
 - The new stamp is later by a random 1 to 2ⁿ ms at the n-th time, so that many rivals part in a few rounds.
 - It is a header because 0.2.1 refuses a parameter that it does not know. A browser sends none, since an earlier node would refuse its preflight.
