@@ -34,8 +34,8 @@ pub(crate) fn home() -> Handle {
 /// A thread with a runtime of its own. Dropping it ends both, and their tasks.
 pub(crate) struct RuntimeThread {
     pub runtime: Handle,
-    /// It ends when the sender is dropped.
-    thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+    /// It ends when the sender is dropped. If that is used, it leaves its runtime to whoever joins it.
+    thread: Option<(oneshot::Sender<()>, JoinHandle<Option<Runtime>>)>,
 }
 
 impl RuntimeThread {
@@ -46,12 +46,22 @@ impl RuntimeThread {
             Ok(runtime) => {
                 PARENT.with(|it| _ = it.set(parent));
                 let _ = tell.send(Ok(runtime.handle().clone()));
-                let _ = runtime.block_on(stopped);
+                runtime.block_on(stopped).is_ok().then_some(runtime)
             }
-            Err(error) => _ = tell.send(Err(error)),
+            Err(error) => {
+                let _ = tell.send(Err(error));
+                None
+            }
         };
         let thread = thread::Builder::new().name(name.into()).spawn(run)?;
         Ok(Self { runtime: told.recv().map_err(io::Error::other)??, thread: Some((stop, thread)) })
+    }
+
+    /// Ends only the thread. The runtime's tasks, sockets and timers last until that is dropped.
+    pub fn halt(mut self) -> Option<Runtime> {
+        let (stop, thread) = self.thread.take()?;
+        stop.send(()).ok()?;
+        thread.join().ok()?
     }
 }
 

@@ -4,7 +4,7 @@
 //! - At a low load, waking the API's thread for an answer costs more than writing it. So the thread that has just synced a
 //!   submission may [carry its task on](resumed_by_its_sender) until that has to wait again. See `journal/decisions/api-cost.md`.
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -30,20 +30,25 @@ struct Task {
     work: Mutex<Option<Work>>,
     runtime: Handle,
     waker: Waker,
+    guests: Guests,
     /// Its runtime has come for it while another thread had it.
     is_wanted: AtomicBool,
 }
 
+/// The threads that carry a node's tasks on. Each holds the lock meanwhile, which says whether they are shut out.
+#[derive(Clone, Default)]
+pub(super) struct Guests(Arc<RwLock<bool>>);
+
 /// The work may hold wakers of its task, so it is dropped with this.
 struct Owner(Arc<Task>);
 
-pub(super) fn spawn_movable(runtime: &Handle, work: Work) {
+pub(super) fn spawn_movable(runtime: &Handle, guests: Guests, work: Work) {
     runtime.spawn(async move {
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-        let task = Task { work: Some(work).into(), runtime: Handle::current(), waker, is_wanted: false.into() };
+        let task = Task { work: Some(work).into(), runtime: Handle::current(), waker, guests, is_wanted: false.into() };
         let Owner(task) = &Owner(task.into());
         if let Some((next, work)) = poll_fn(|context| task.poll(context)).await {
-            spawn_movable(&next, work);
+            spawn_movable(&next, task.guests.clone(), work);
         }
     });
 }
@@ -73,6 +78,13 @@ pub(super) async fn be_at_home() {
     }
 }
 
+impl Guests {
+    /// Waits until all have left.
+    pub fn shut_out(&self) {
+        *self.0.write() = true;
+    }
+}
+
 impl Task {
     /// Ends with the work, if that is to move.
     fn poll(self: &Arc<Self>, context: &mut Context) -> Poll<Option<(Handle, Work)>> {
@@ -94,6 +106,7 @@ impl Task {
 
     /// Returns whether it now waits for something that will wake it.
     fn carry_on(&self) -> bool {
+        let Some(_pass) = self.guests.0.try_read().filter(|are_shut_out| !**are_shut_out) else { return false };
         let Some(mut slot) = self.work.try_lock().filter(|_| Handle::try_current().is_err()) else { return false };
         let (Some(work), _context) = (&mut *slot, self.runtime.enter()) else { return false };
         IS_GUEST.set(true);
@@ -141,10 +154,26 @@ mod tests {
             be_at_home().await;
             tell.send(thread::current().id()).unwrap();
         };
-        spawn_movable(&Handle::current(), Box::pin(work));
+        spawn_movable(&Handle::current(), Guests::default(), Box::pin(work));
         let home = told.recv().await.unwrap();
         let sender = thread::spawn(|| send.send(()).unwrap()).thread().id();
         assert_eq!([told.recv().await, told.recv().await, told.recv().await], [Some(sender), Some(home), None]);
+    }
+
+    #[tokio::test]
+    async fn no_sender_does_once_the_node_stops() {
+        let ((send, message), (tell, mut told), guests) =
+            (oneshot::channel(), mpsc::unbounded_channel(), Guests::default());
+        let work = async move {
+            tell.send(thread::current().id()).unwrap();
+            resumed_by_its_sender(message).await.unwrap();
+            tell.send(thread::current().id()).unwrap();
+        };
+        spawn_movable(&Handle::current(), guests.clone(), Box::pin(work));
+        let home = told.recv().await;
+        guests.shut_out();
+        thread::spawn(|| send.send(()).unwrap());
+        assert_eq!(told.recv().await, home);
     }
 
     #[tokio::test]
@@ -160,7 +189,7 @@ mod tests {
             }
             tell.send(()).unwrap();
         };
-        spawn_movable(&Handle::current(), Box::pin(work));
+        spawn_movable(&Handle::current(), Guests::default(), Box::pin(work));
         told.await.unwrap();
     }
 }

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Handle};
 
 use super::Metronome;
+use super::movable::Guests;
 use crate::runtime_thread::RuntimeThread;
 
 /// Beyond so many, it is the relay's thread that cannot keep up.
@@ -39,6 +40,7 @@ pub(crate) struct Threads {
     first: Handle,
     /// The first one's.
     pub(super) metronome: Metronome,
+    pub(super) guests: Guests,
     /// Each is started when it is first needed. `None` if that failed, or the node has stopped.
     helpers: Vec<OnceLock<Option<Helper>>>,
     /// How many of them are in use.
@@ -59,7 +61,8 @@ impl Threads {
     pub fn beside(first: Handle, metronome: Metronome) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let helpers = (0..helpers_for(cores)).map(|_| OnceLock::new()).collect();
-        Self { first, metronome, helpers, width: 0.into(), history: (Instant::now(), Instant::now()).into() }
+        let history = (Instant::now(), Instant::now()).into();
+        Self { first, metronome, guests: Guests::default(), helpers, width: 0.into(), history }
     }
 
     pub(super) fn helpers_in_use(&self) -> usize {
@@ -101,10 +104,14 @@ impl Threads {
         self.helpers[number].get_or_init(start).as_ref().map(|helper| &helper.runtime)
     }
 
-    /// Ends the helpers, and with them their connections.
+    /// Ends the helpers, and with them their connections. Call it outside the first thread's runtime, which must not run again.
+    ///
+    /// A task that has moved has timers in other runtimes, and to poll one of those after its end is a panic. So no runtime ends
+    /// before all polling has.
     pub fn stop(&self) {
+        self.guests.shut_out();
         let helpers = self.helpers.iter().filter_map(|helper| helper.get_or_init(|| None).as_ref());
-        helpers.for_each(|helper| drop(helper.thread.lock().take()));
+        drop(Vec::from_iter(helpers.filter_map(|helper| helper.thread.lock().take()?.halt())));
     }
 }
 
@@ -144,6 +151,8 @@ pub(crate) fn runtime() -> Builder {
 mod tests {
     use super::*;
     use crate::api::movable::{move_to, spawn_movable};
+    use futures_util::FutureExt;
+    use std::panic::{AssertUnwindSafe, catch_unwind};
     use tokio::sync::oneshot;
 
     fn with_six_helpers() -> Threads {
@@ -178,9 +187,31 @@ mod tests {
             }
             tell.send(visited).unwrap();
         };
-        spawn_movable(&Handle::current(), Box::pin(task));
+        spawn_movable(&Handle::current(), threads.guests.clone(), Box::pin(task));
         assert_eq!(told.await.unwrap(), [true, false]);
-        threads.stop();
+        std::thread::scope(|outside| _ = outside.spawn(|| threads.stop()));
         assert!(threads.runtime_at(Some(0)).is_none());
+    }
+
+    /// H1760.
+    #[tokio::test]
+    async fn at_a_stop_no_helper_polls_a_timer_of_one_that_has_ended() {
+        let (threads, (tell, told)) = (with_six_helpers(), oneshot::channel());
+        let runtimes = [0, 1, 2, 3, 4, 5].map(|place| threads.runtime_at(Some(place)).unwrap().clone());
+        let (report, panics) = std::sync::mpsc::channel();
+        let last = runtimes[5].clone();
+        let task = async move {
+            let mut timer = Box::pin(tokio::time::sleep(Duration::from_secs(1000)));
+            move_to(last).await;
+            tell.send(()).unwrap();
+            loop {
+                report.send(catch_unwind(AssertUnwindSafe(|| timer.as_mut().now_or_never())).is_err()).unwrap();
+                tokio::task::yield_now().await;
+            }
+        };
+        spawn_movable(&runtimes[0], threads.guests.clone(), Box::pin(task));
+        told.await.unwrap();
+        std::thread::scope(|outside| _ = outside.spawn(|| threads.stop()));
+        assert!(!panics.iter().any(|has_panicked| has_panicked));
     }
 }

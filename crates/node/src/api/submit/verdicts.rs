@@ -83,13 +83,14 @@ impl Api {
         unknown: &BTreeSet<TransactionId>,
         grounds: &mut Grounds,
     ) -> Vec<Answer> {
-        let Judgement { verdicts, synced, repeats, .. } = judgement;
+        let Judgement { verdicts, synced, repeats, unconfirmed, .. } = judgement;
         let durable = durability(synced);
         grounds.repeats.extend(repeats);
         // The clock may have leapt since the batch was taken, and the verdict would then be by the wrong one.
         let may_lack = |stamp| [caught_up, self.caught_up()].iter().any(|it| !it.holds_at(stamp, &self.pool));
         let mut last_busy = None;
         let answers = verdicts.into_iter().map(|(id, verdict)| match verdict {
+            Verdict::Busy(reason) if unconfirmed.contains(&id) => Problem::busy(reason).into(),
             Verdict::Busy(reason) => {
                 last_busy.take_if(|(earlier, _)| *earlier != reason);
                 last_busy.get_or_insert_with(|| (reason, self.answer(id, verdict, &durable))).1.clone()
@@ -117,6 +118,7 @@ impl Api {
         let durable = durability(judgement.synced);
         grounds.repeats.extend(judgement.repeats);
         let answers = judgement.verdicts.into_iter().map(|(id, verdict)| match verdict {
+            Verdict::Busy(reason) if judgement.unconfirmed.contains(&id) => Problem::busy(reason).into(),
             Verdict::Clock(time_ms) => Problem::outside_lifetime(id.created_ms, time_ms).into(),
             Verdict::Held if grounds.repeats.contains(&id) => self.answer(id, verdict, &Ok(())),
             verdict => self.answer(id, verdict, &durable),
