@@ -1312,7 +1312,7 @@ The second reader wrote none of these changes.
 |---|---|---|
 | `adopt_by_a_reckoning_that_is_ahead` | Its seed accepts the two payments before the node starts. It used to race the node's first link, after which a disputed clock makes it `busy` | The node's history and every check are the same |
 | `all_wait_for_a_peer_that_dials_elsewhere` | It is expected to fail | **It is not:** 0.2.1 passes, and the system got worse ([T648](bugs/open/T648-claimed-range-outlasts-a-restart.md)). The case is unchanged |
-| `all_seats_stay_within_the_memory` | It is expected to fail | **It is not:** [T1063](bugs/open/T1063-waiting-batches-take-more-memory.md). The case is unchanged, but a failure by another kind of request now passes for that |
+| `all_seats_stay_within_the_memory` | It is expected to fail | **It is not:** [T1063](bugs/closed/T1063-waiting-batches-take-more-memory.md). The case is unchanged, but a failure by another kind of request now passes for that |
 | `import_fails_below_400_kbit` | It says `--clock-is-right` | The import takes 238 s on 0.2.1, and took 239 and 244. From 240 s on, the documented rule for a node without peers makes its status 1, though all has arrived. The line, the pool and the demand of status 0 are the same |
 
 ## Second reading of `questions.rs`
