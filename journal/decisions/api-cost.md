@@ -4,7 +4,7 @@
 
 - **The problem.** At the peak the API's thread was about 30% of a calm dial-only node's processor time, and single submissions trailed Redis's.
 - **The choice.** The feed's lines are written directly. A plain submission goes round hyper, and at a low load the store's writer sends its answer. What is in the node's memory is looked up without a reader.
-- **The number.** At the peak the API's thread takes 35% less than in 0.3.0. The writer now does some of that work, so the node gains 4 to 6%. **Redis is still ahead at 1, 64 and 512 senders, and the aim of twice its rate is missed.**
+- **The number.** At the peak the API's thread takes 35% less than in 0.3.0. The writer now does some of that work, so the two together save about 4% of the node. **Redis is still ahead at 1, 64 and 512 senders, and the aim of twice its rate is missed.**
 
 All of it was measured on three virtual Xeon cores of a machine with two to three times more work than cores, with thin LTO and payments of 400 B. The same run varied by up to half from minute to minute.
 So builds ran side by side, or in turns of 0.4 s, unless it says otherwise. The drivers were a client in C and scripts in Python, which are not in the repository.
