@@ -43,7 +43,7 @@ System calls of a dialler on ext4, by `strace`, while its peer floods 1,000 paym
 
 | | 0.3.0 | Before | Now |
 |---|---|---|---|
-| Without clients: syncs a second | 0.4 | 11.0 | 4.4 |
+| Without clients: syncs a second | 0.4 | 11.0 | 4.4, and one more since [W1860](../bugs/closed/W1860-relay-forgets-how-far-its-pool-had-come.md) |
 | The same: writes to the pledge | 0 | 9.6 | 8.4 |
 | 50 OKs a second: syncs for each | 2.04 | 2.09 | 2.05 |
 | The same: writes to the pledge | 2.25 | 2.69 | 1.44 |

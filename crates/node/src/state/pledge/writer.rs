@@ -204,8 +204,8 @@ impl Writer {
     }
 
     pub fn write(&mut self, new_rows: usize) -> io::Result<()> {
-        // A start after a loss of power asks nothing of a head on the pool's volume that has allowed no OK.
-        self.is_synced &= !self.is_apart && self.head.unsynced_in.is_none() && !self.file.is_outdated();
+        // In a run without OKs too, since only the head shows how far the pool had come.
+        self.is_synced = false;
         self.file.write(&self.head, (&self.book, &self.outline), new_rows)
     }
 
