@@ -30,7 +30,7 @@ BUDGETS = {
     "holdings": 3155,
     "pull": 2535,
     "wire": 2515,
-    "replay": 2430,
+    "replay": 2447,
     "relay": 2200,
     "reconcile": 1950,
     "denial": 1580,
@@ -40,11 +40,11 @@ BUDGETS = {
     "check": 1135,
     "io": 1120,
     "types": 950,
-    "admission": 1025,
+    "admission": 1018,
     "context": 550,
     "intake": 595,
     "uploads": 423,
-    "measure": 345,
+    "measure": 335,
     "memory_pool": 220,
 }
 TESTS_ONLY = {"lib", "testing", "specification"}

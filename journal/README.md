@@ -84,6 +84,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [store-index](decisions/store-index.md), [store-recovery](decisions/store-recovery.md) | 50 million transactions in little memory, and through a loss of power |
 | [log-reader](decisions/log-reader.md) | Listing the log for a replay without waiting for the disk, and what bounds a copy |
 | [heal-tail](decisions/heal-tail.md) | Why the last nodes of a heal were last, and what still bounds it |
+| [surge-250](decisions/surge-250.md) | What bounds 250,000 tx/s through an outage, and what each payment costs a node there |
 | [heals-in-step](decisions/heals-in-step.md) | Why a node that finishes a heal early slows the others, and what still bounds a crowded heal |
 | [replay-timeline](decisions/replay-timeline.md) | Where the time of a heal goes, node by node, and six changes that follow from it |
 | [mending-a-full-pool](decisions/mending-a-full-pool.md) | Getting back what damage has taken, ahead of a backlog |

@@ -147,6 +147,18 @@ fn what_the_flood_has_just_missed_goes_before_a_backlog_unless_the_node_is_behin
 }
 
 #[test]
+fn what_the_flood_has_missed_waits_only_for_a_fast_lane_that_will_bring_it() {
+    for (is_fast, pulled) in [(false, vec![15, 10]), (true, vec![10])] {
+        let mut node = Node { newest: slice_before(20), ..Node::new() };
+        let held = Some(SliceRange { end: slice_before(12), ..SliceRange::ALL });
+        node.pulls.replayed.insert(ALICE, Replayed { held, is_fast, ..Replayed::default() });
+        node.claim(ALICE, [1000, 15, 10], 10);
+        node.pass(FLIGHT_TIME);
+        assert_eq!(node.pull(ALICE), pulled);
+    }
+}
+
+#[test]
 fn claims_are_bounded_in_number_and_in_age() {
     let mut node = Node::new();
     node.claim(ALICE, 1..2 * CLAIMS_MAX as u64, 1);
