@@ -45,7 +45,7 @@ They lack 3.3 million payments, and have 30 s.
 
 1. **Most of the overhead was their pulls** ([T1731](../bugs/closed/T1731-pulls-beside-a-fast-replay.md)). P took duplicates from 7.5 to 12.9 B down to 0.8 to 1.5 B. It would also keep a node from what the flood misses during a long replay. So the adopted rule holds only the stamps that the lane will bring, and goes by that lane's own rate.
 2. **A lane gets one list of 16,384 names in each round trip.** From a peer 200 ms away that is 80,000 a second, and 40 s for the backlog. Both failed runs with P had a node at 70,000 to 100,000 a second, mostly with half of its relay thread idle. Near peers ranked last, since they carry the flood. And a late flood counts as a shortage of processors, in which no second lane is tried.
-   So a peer whose lists alone would take 14 s or more now ranks by that time, and another is tried beside it. This follows from the rates and the code, and no run has confirmed it. Two open lists for each lane would lift the bound itself.
+   So a peer whose lists alone would take 14 s or more now ranks by that time, and another is tried beside it. This follows from the rates and the code, and no run has confirmed it. Lifting the bound itself takes two open lists for each lane, and more than the 22,000 that one peer may owe.
 
 With both rules, 5 nodes at 80,000 tx/s on eight shared Xeon cores healed in 11.2 s with 6.4 B, and without them in 14.0 s with 7.8 B. That is one run each. At 120,000 those cores were full, and the run collapsed.
 
