@@ -34,7 +34,14 @@ Side by side with 18 nodes, a listener's relay thread took 28.9 and 30.7 ms a se
 | A link's first gap is appended, and no other link is looked at. Links beyond a budget are abridged. A large record waits | 4% | 18% | 220 to 440 kB, 2 to 4.5 |
 | **If all do not fit, each link gets 64 IDs or is abridged** | 3% | 13% | Mostly 23 to 120 kB, 5 to 10 |
 
-A record now also waits 4 µs for each byte beyond 16 kB, and 0.5 s at most. With 36 nodes at 500 tx/s, that build healed in 23.8 s, with 6% for saving. Before, the backlog still grew after 25 s, with 27%. Each ran once.
+A record now also waits 4 µs for each byte beyond 16 kB, and 0.5 s at most. With 36 nodes at 500 tx/s, on three seeds, of which the last two ran beside a whole CI:
+
+| | Saving | Heal, s | The median backlog after 25 s |
+|---|---|---|---|
+| Before | 27, 24, 27% | Never in all three | 7,888; 10,485; 10,765 |
+| After, with some other changes of the same day | 6, 8, 7% | 23.8, **never, never** | 173; 8,157; 8,388 |
+
+No node became ready within those 25 s, with either build.
 
 ## A heal
 
@@ -55,4 +62,4 @@ The oracle found no wrong answer in 400 usual worlds from 1,831,000, nor in 300 
 
 - **That the first links should keep their details.** That filled the budget in every record. And details for three links of twenty spare no refusal.
 - **That smaller records are all it takes.** They were then saved twice as often.
-- **That this cures the collapse.** It moves the edge. Beyond that, samples and handshakes take the time that saving did.
+- **That this cures the collapse.** It moves the edge a little. Beyond that, samples and handshakes take the time that saving did.
