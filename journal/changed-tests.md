@@ -1265,7 +1265,7 @@ All are in `node/src/state`, but for the last.
 ## The stream in the check of the OpenAPI document
 
 `submit_stream` has joined the batches' entry in `schemathesis.toml`: an empty body is a valid stream, which that tool takes for a missing one. It had failed the route's first check for that.
-The story of T404 is [held back](decisions/replay-timeline.md#held-back) with its fix.
+The story of T404 was [held back](decisions/replay-timeline.md#held-back) with its fix, and has since landed.
 
 ## Second reading of the stream, the grants and admission
 

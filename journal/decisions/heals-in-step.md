@@ -74,6 +74,7 @@ So the short lists cut the tail, and **the rarer batches show no gain of their o
 - **"Queues in most answers show that processors are the limit."** A thin line has them too. It then got a window of 1 MB, and new payments waited behind that: `a_node_that_joins_empty_on_a_slow_line_gets_new_payments_in_time` failed.
 - **"Any brisk lane may go ahead of pulls."** `an_even_split_heals_with_each_body_sent_once` then had duplicates. Only a starved one does, or a large one that is new or brisk.
 - **"A lane up to the present costs nothing."** A liar's first two tries then listed its whole log, for 468 kB in place of 385 ([H451](../bugs/open/H451-false-landmarks-cost-lists.md)). A list that belies the first landmark now ends the lane, which makes it 323.
+- **"Asking for the next list ahead of the gets only saves a round trip."** In three worlds of `a_wiped_node_does_not_deny_what_a_holder_that_only_dials_has_shown`, the node then caught up before the holder had dialled in, and gave a wrong 404. Only the full suite showed that. The cause lay in whom a new node takes for a stranger.
 
 ## Two stories that the trial's patch failed
 

@@ -1,6 +1,6 @@
 //! How many bytes a supplier may owe: what it delivers in a round trip and a half, and a short queue.
 //!
-//! The rate is sampled with each get, as BBR does with each packet. Whatever is slowest sets it.
+//! The rate is sampled with each get, as BBR does with each packet. Whatever is slowest sets it. A wait for a lost packet counts as no queue.
 
 use std::time::Duration;
 
