@@ -75,7 +75,9 @@ impl Replicas {
         // Without a list, only an earlier pool or its mark tells. The first review ends that if there is neither.
         if pool.0 != list.pool.0 || pool.1 > list.pool.1 || saved.is_none() && record.has_had_peers {
             list.note_loss(CURRENT);
-            list.marker = last_of_former_pool.map(|id| HalfId::of(&id)).or(list.marker);
+            // A peer that has lost its own pool since a still earlier one would have only what came later.
+            let earlier = list.marker.filter(|&it| list.is_replaced && !is_back(store, it));
+            list.marker = earlier.or(last_of_former_pool.map(|id| HalfId::of(&id))).or(list.marker);
             // Their positions were the other pool's.
             list.replicas.values_mut().filter(|it| it.until != CURRENT).for_each(|it| it.until = 0);
             list.replicas.values_mut().filter(|it| it.confirmed != CURRENT).for_each(|it| it.confirmed = 0);

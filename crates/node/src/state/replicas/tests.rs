@@ -183,6 +183,25 @@ fn no_replica_vouches_for_a_whole_pool_until_the_last_that_it_had_is_back() {
     }
 }
 
+/// W1861.
+#[test]
+fn the_last_of_a_second_lost_pool_does_not_stand_for_the_first() {
+    let [first, second] = [&b"first"[..], b"second"].map(|it| Transaction::new(NOW_MS, &[], it).unwrap());
+    let mut run = Run::fed_by(OLD);
+    for (name, last) in [("pool.1", &first), ("pool.2", &second)] {
+        let Run { replicas, store, folder, .. } = run;
+        drop((replicas, store));
+        fs::rename(folder.path().join(POOL_FOLDER), folder.path().join(name)).unwrap();
+        run = Run::open_after(folder, Some(*last.id()));
+    }
+    for (back, is_in_doubt) in [(&second, true), (&first, false)] {
+        run.store.insert(back, NOW_MS);
+        run.replicas.review_losses(&run.store, 0);
+        run.replicas.end_doubt(&[peer(OLD)], &run.store, None, false);
+        assert_eq!(run.replicas.list.is_replaced, is_in_doubt);
+    }
+}
+
 /// T1804.
 #[test]
 fn the_only_peer_that_a_node_has_ever_had_vouches_before_any_comparison() {
