@@ -16,10 +16,11 @@ from pathlib import Path
 from harness import CONTROL, ROOT, Node, framed, isolate, make, need, reboot_machine, say, until
 
 isolate()
-library, synced, snapshot = ROOT / "synced_pledge.so", ROOT / "synced-pledge", ROOT / "snapshot"
+library, synced, snapshot = ROOT / "synced_pledge.so", ROOT / "synced", ROOT / "snapshot"
 subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("synced_pledge.c")], check=True)
+synced.mkdir()
 relay = Node("relay", "--no-discovery", listens=True)
-relay.environment.update(LD_PRELOAD=str(library), SYNCED_PLEDGE=str(synced))
+relay.environment.update(LD_PRELOAD=str(library), SYNCED=str(synced))
 relay.start()
 gateway, other = (Node(name, "--no-discovery", relay).start() for name in ("gateway", "other"))
 need(until(lambda: all(it.get(make()) == 404 for it in (relay, gateway, other))))
@@ -36,7 +37,7 @@ time.sleep(10)
 relay.process.send_signal(signal.SIGSTOP)
 relay.kill()
 if not CONTROL:
-    (relay.folder / "state.pool-end").write_bytes(synced.read_bytes())
+    (relay.folder / "state.pool-end").write_bytes((synced / "state.pool-end").read_bytes())
     reboot_machine()
 shutil.rmtree(relay.pool)
 shutil.copytree(snapshot, relay.pool)

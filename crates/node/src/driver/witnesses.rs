@@ -29,6 +29,8 @@ const LOG_ENDS_MAX: usize = 1500;
 /// A node that stops waits so long for its peers to empty its pledge, and so long for its own sync.
 const ANSWERS_WAIT: Duration = Duration::from_secs(1);
 const SYNC_WAIT: Duration = Duration::from_millis(300);
+/// For a peer that has yet to answer it waits so long. On a slow disk that takes two syncs and a rest.
+const OPEN_QUESTION_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Witnesses {
@@ -161,8 +163,9 @@ impl Witnesses {
     /// The handover can end before the last receipts come, or by a peer's own word, which strikes nothing off.
     fn has_last_answers(&self, is_any_pledged: bool) -> bool {
         self.last_call.is_some_and(|(at, is_answered)| {
-            let is_told = is_answered || self.links.values().all(|it| it.asked.is_none());
-            at.elapsed() >= ANSWERS_WAIT || is_told && !is_any_pledged
+            let is_asking = self.links.values().any(|it| it.asked.is_some());
+            let wait = if is_asking && is_any_pledged { OPEN_QUESTION_WAIT } else { ANSWERS_WAIT };
+            at.elapsed() >= wait || (is_answered || !is_asking) && !is_any_pledged
         })
     }
 }
@@ -254,13 +257,15 @@ mod tests {
         assert_eq!(witnesses.due(at(0), false, |_| true), [(LINK, Custody::Ask(2))]);
     }
 
-    /// W1223.
+    /// W1223 and W1865.
     #[tokio::test(start_paused = true)]
     async fn a_stop_asks_about_a_late_receipt_too_and_waits_a_while_for_the_pledge_to_empty() {
         let mut witnesses = Witnesses { last_call: Some((tokio::time::Instant::now(), false)), ..Witnesses::default() };
         assert!(witnesses.has_last_answers(false) && !witnesses.has_last_answers(true));
         assert_eq!(with_a_receipt(&mut witnesses), [(LINK, Custody::Ask(1))]);
         tokio::time::advance(ANSWERS_WAIT).await;
+        assert!(witnesses.has_last_answers(false) && !witnesses.has_last_answers(true));
+        tokio::time::advance(OPEN_QUESTION_WAIT - ANSWERS_WAIT).await;
         assert!(witnesses.has_last_answers(true));
     }
 

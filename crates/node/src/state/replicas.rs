@@ -155,7 +155,8 @@ impl Replicas {
             BTreeMap::from_iter(peers.iter().filter(|it| names_of(it).next().is_some()).map(|it| (it.link, it)));
         let mut gone = Vec::from_iter(self.links.extract_if(.., |link, _| !peers.contains_key(link)).map(|it| it.1));
         for (&link, peer) in &peers {
-            let comparison = self.links.entry(link).or_insert_with(|| Comparison::new(log_end, now_ms, self.newest));
+            let comparison =
+                self.links.entry(link).or_insert_with(|| Comparison::new(store, log_end, now_ms, self.newest));
             if comparison.names.is_empty() && list.confirmed_of(names_of(peer)) == 0 {
                 list.missed_before_ms = list.missed_before_ms.max(self.lifetime.oldest_alive_ms(now_ms));
                 self.is_unsaved = true;

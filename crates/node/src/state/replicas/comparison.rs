@@ -24,9 +24,9 @@ pub(super) struct Comparison {
 }
 
 impl Comparison {
-    pub fn new(log_end: u64, now_ms: u64, newest: Option<TransactionId>) -> Self {
+    pub fn new(store: &Store, log_end: u64, now_ms: u64, newest: Option<TransactionId>) -> Self {
         let (names, is_full, agreed, has_news) = Default::default();
-        let ends = (log_end, Slice::containing(now_ms).next());
+        let ends = (log_end, end_of_stamps(store, now_ms));
         Self { names, is_full, confirmed: log_end, confirmed_at_ms: now_ms, ends, newest, agreed, has_news }
     }
 
@@ -51,8 +51,13 @@ impl Comparison {
             self.agreed.clear();
         }
         if has_ended || self.agreed.is_empty() && !is_awaited {
-            (self.ends, self.newest) = ((log_end, Slice::containing(now_ms).next()), newest);
+            (self.ends, self.newest) = ((log_end, end_of_stamps(store, now_ms)), newest);
         }
         has_ended
     }
+}
+
+/// Beyond the present, and beyond all that clients with fast clocks have stamped.
+fn end_of_stamps(store: &Store, now_ms: u64) -> Slice {
+    Slice::containing(now_ms).max(store.last_slice().unwrap_or(Slice(0))).next()
 }
