@@ -31,8 +31,11 @@ Side by side with 18 nodes, a listener's relay thread took 28.9 and 30.7 ms a se
 | | Recording | Saving | A record, and saves a second |
 |---|---|---|---|
 | Before | 12% | 29% | |
-| A link's first gap is appended, and no other link is looked at. Links beyond a budget are abridged. A large record waits | 4% | 18% | 220 to 440 kB, 2 to 4.5 |
-| **If all do not fit, each link gets 64 IDs or is abridged** | 3% | 13% | Mostly 23 to 120 kB, 5 to 10 |
+| **A link's first gap is appended, and no other link is looked at. Links beyond a budget are abridged. A large record waits** | 4% | 18% | 220 to 440 kB, 2 to 4.5 |
+| If all do not fit, each link gets 64 IDs or is abridged, whatever takes the room. Taken back | 3% | 13% | Mostly 23 to 120 kB, 5 to 10 |
+
+The last row (`ab7c8170`) left lasting gaps after a plain crash in a catch-up ([T1832](../bugs/closed/T1832-crash-in-a-catch-up-leaves-gaps.md)). Samples are thinned out again, so today's code is nearest to the row before.
+**It has not been measured itself, and the figures below are of the design that was taken back.**
 
 A record now also waits 4 µs for each byte beyond 16 kB, and 0.5 s at most. With 36 nodes at 500 tx/s, on three seeds, of which the last two ran beside a whole CI:
 
@@ -54,12 +57,11 @@ The oracle found no wrong answer in 400 usual worlds from 1,831,000, nor in 300 
 
 ## What that gives up
 
-- **An abridged link has one gap, which only its peer's return ends.** That is no weaker, and it replaces the thinning of samples, which was. It shows only if the node crashes while its links hold over 5,120 IDs of evidence, and that peer never returns.
-  A link with over 32 hashes was already saved so.
+- **An abridged link has one gap, which only its peer's return ends.** It takes a list, hashes or announcements beyond the link's room, which already left such a gap. That one was narrower.
 - **A new peer's first gap waits up to 0.5 s if the record is large,** as all its later ones did. That is part of [W1830](../bugs/open/W1830-last-seconds-before-a-crash.md).
 
 ## Wrong guesses
 
-- **That the first links should keep their details.** That filled the budget in every record. And details for three links of twenty spare no refusal.
+- **That a crash in a catch-up leaves lasting gaps anyway.** Beside peers that all hold the same, few hashes differ, and they match.
 - **That smaller records are all it takes.** They were then saved twice as often.
 - **That this cures the collapse.** It moves the edge a little. Beyond that, samples and handshakes take the time that saving did.

@@ -5,5 +5,5 @@
 - **State:** open. No OK is lost. With 8 links the same network recovers.
 - **Found by:** a trial of slow nodes and collapses.
 - **Cause:** [Traced](../../decisions/common-restart.md). Evidence for each of a listener's links, and saving it, takes all its time.
-- **Since:** [Saving takes far less](../../decisions/cost-of-evidence.md), and a smaller network recovered in one run of three. Starting with few links has not been built.
+- **Since:** [Saving takes less](../../decisions/cost-of-evidence.md), which does not cure it. Starting with few links has not been built.
 - **Test:** The case `crowded_network_never_returns_from_a_power_cut`.

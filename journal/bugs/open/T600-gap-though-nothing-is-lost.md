@@ -16,7 +16,7 @@
   | Described a single slice with dozens in flight, which has no parity | `a_listener_that_dies_beside_a_busy_slice_leaves_nothing_unproven` |
   | Was imported while other payments came with the same stamps | `an_import_of_a_dead_peers_folder_proves_its_debt_and_one_of_an_older_copy_does_not` |
   | Lay beyond a circuit, as in [T1064](T1064-circuits-gap-outlasts-a-full-disk.md) | None. `once_many_faults_are_over_all_nodes_give_digests` passes, and fails on one of its first twelve seeds |
-  | Was linked when the node crashed, while all links together had [too much evidence to save](../../decisions/cost-of-evidence.md) | |
+  | Was linked when the node crashed, and had shown [more hashes or announcements than there was room to save](../../decisions/cost-of-evidence.md) | |
   | Differed in a range in which the node holds over 131,072, and more than it did | |
 
   Three more stories fail by refusals that end by themselves: `a_peer_that_has_been_wiped_causes_no_refusal` while what it had announced comes from others, `one_that_falls_silent_amid_a_comparison…` until its link ends, and

@@ -122,6 +122,16 @@ impl SavedGap {
         matches!(self.end, GapEnd::Arrival { .. } | GapEnd::Match { .. } | GapEnd::Announced { .. })
     }
 
+    /// How much room it takes, in IDs.
+    pub(crate) fn id_count(&self) -> usize {
+        match &self.end {
+            GapEnd::Arrival { ids, .. } => ids.len(),
+            GapEnd::Match { prints, .. } => prints.iter().map(|it| 2 + it.parity.0.len() / 8).sum(),
+            GapEnd::Announced { announcements, .. } => announcements.iter().map(|it| 2 + it.short_ids.len()).sum(),
+            _ => 0,
+        }
+    }
+
     pub(crate) fn is_wait(&self) -> bool {
         matches!(self.end, GapEnd::Time(_))
     }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::witness::Witness;
 use super::{Lapse, Readiness};
 use crate::absence::Gaps;
 use crate::wire::{Claim, Holding};
@@ -14,7 +13,7 @@ use crate::{Instant, LinkId, SavedGap};
 
 /// How often the list is renewed while it has any.
 const RECORD_INTERVAL: Duration = Duration::from_millis(500);
-/// The room for all linked peers together, in IDs, and for each one if they need more. What they show keeps changing, and is mostly
+/// The room for all linked peers together, in IDs, and for each one beyond that. What they show keeps changing, and is mostly
 /// never read. The first is enough for a whole list, beside what comes with it.
 const LINKS_IDS_MAX: usize = Holding::INVENTORY_MAX + 1024;
 const LINK_IDS_MIN: usize = 64;
@@ -23,6 +22,7 @@ const LINK_IDS_MIN: usize = 64;
 pub(super) struct Ledger {
     saved: Arc<[SavedGap]>,
     due_at: Instant,
+    ids_left: usize,
     has_new_peer: bool,
     /// The run is ending, so nothing that a peer has shown is about to come.
     pub is_last: bool,
@@ -34,7 +34,7 @@ impl Ledger {
     pub fn new(saved: &[SavedGap], present: Slice) -> Self {
         let dated = |it: &SavedGap| SavedGap { since: if it.since.0 == 0 { present } else { it.since }, ..it.clone() };
         let recalled = saved.iter().filter(|it| it.lead.is_none()).map(dated).collect();
-        Self { saved: saved.into(), recalled, ..Self::default() }
+        Self { saved: saved.into(), recalled, ids_left: LINKS_IDS_MAX, ..Self::default() }
     }
 
     /// Puts the last run's in the place of whatever is left of them.
@@ -70,13 +70,11 @@ impl Readiness {
         }
         let mut all = self.ledger.recalled.clone();
         all.extend(self.tracker.gaps.iter().filter(|it| !self.ledger.is_recalled(it)).map(|it| SavedGap::clone(it)));
-        let ids_max = self.room_for_each();
-        for link in self.witnesses.iter().map(|(&link, _)| link).chain(self.uncrossed.links()) {
-            all.extend(match self.witnesses.get(&link) {
-                Some(it) => self.gaps_of(now, (link, it), ids_max),
-                None => self.gaps_of_circuit(now, link),
-            });
+        self.ledger.ids_left = if self.ledger.is_last { usize::MAX } else { LINKS_IDS_MAX };
+        for link in Vec::from_iter(self.witnesses.iter().map(|(&link, _)| link)) {
+            all.extend(self.gaps_to_record(now, link));
         }
+        all.extend(self.uncrossed.links().flat_map(|link| self.gaps_of_circuit(now, link)));
         all.extend(self.outvoted.saved(self.present.0.saturating_mul(Slice::MS)));
         self.ledger.due_at = if all.is_empty() { now } else { now + RECORD_INTERVAL };
         if *self.ledger.saved != *all {
@@ -84,23 +82,20 @@ impl Readiness {
         }
     }
 
-    fn room_for_each(&self) -> usize {
-        match self.tracker.size() {
-            _ if self.ledger.is_last => usize::MAX,
-            ..=LINKS_IDS_MAX => LINKS_IDS_MAX,
-            _ => LINK_IDS_MIN,
-        }
+    fn gaps_to_record(&mut self, now: Instant, link: LinkId) -> Vec<SavedGap> {
+        let gaps = self.gaps_of(now, (link, &self.witnesses[&link]), self.ledger.ids_left.max(LINK_IDS_MIN));
+        self.ledger.ids_left = self.ledger.ids_left.saturating_sub(gaps.iter().map(SavedGap::id_count).sum());
+        gaps
     }
 
     /// Adds at once those of a peer of which it has kept nothing since its return. So no crash loses a gap but one that comes
     /// before the disk has had its time.
     pub(super) fn record_new_gap(&mut self, now: Instant, link: LinkId) {
-        let is_new =
-            |it: &&Witness| it.recorded_at < Some(self.returned.0) && !self.gaps_of(now, (link, it), 0).is_empty();
-        if let Some(it) = self.witnesses.get(&link).filter(is_new) {
-            let gaps = self.gaps_of(now, (link, it), self.room_for_each());
+        if self.witnesses.get(&link).is_some_and(|it| it.recorded_at < Some(self.returned.0))
+            && let gaps @ [_, ..] = &self.gaps_to_record(now, link)[..]
+        {
             self.with(link, |it| it.recorded_at = Some(now));
-            self.ledger.saved = self.ledger.saved.iter().cloned().chain(gaps).collect();
+            self.ledger.saved = self.ledger.saved.iter().chain(gaps).cloned().collect();
             self.ledger.has_new_peer = true;
         }
     }
