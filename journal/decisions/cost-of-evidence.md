@@ -37,7 +37,7 @@ Side by side with 18 nodes, a listener's relay thread took 28.9 and 30.7 ms a se
 The last row (`ab7c8170`) left lasting gaps after a plain crash in a catch-up ([T1832](../bugs/closed/T1832-crash-in-a-catch-up-leaves-gaps.md)). Samples are thinned out again, so today's code is nearest to the row before.
 **It has not been measured itself, and the figures below are of the design that was taken back.**
 
-A record now also waits 4 µs for each byte beyond 16 kB, and 0.5 s at most. With 36 nodes at 500 tx/s, on three seeds, of which the last two ran beside a whole CI:
+There a record also waited 4 µs for each byte beyond 16 kB, and 0.5 s at most. That was taken back too, since it lengthened the time in which a crash forgets evidence ([W1830](../bugs/open/W1830-last-seconds-before-a-crash.md)). With 36 nodes at 500 tx/s, on three seeds, of which the last two ran beside a whole CI:
 
 | | Saving | Heal, s | The median backlog after 25 s |
 |---|---|---|---|

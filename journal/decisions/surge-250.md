@@ -64,7 +64,7 @@ Each of these was removed from a profile of a busy standby's relay thread.
 
 Part of each share remains. The sum was not measured in pairs: two runs of an early part of it, against two without, differed by less than the noise of 20%. At the peak of 7,000 tx/s they are worth about 2%, by the profile. There the writer takes 13% of a node, and two thirds of that is for each sync, whatever it holds.
 
-Sealed segments now also answer from rows that are still in memory. A node that came back had spent over a third of its time on summaries and parents, which it read from sealed indexes. And [receipts for a heavy flood](../bugs/closed/T1730-receipts-for-a-heavy-flood.md) have ended.
+Sealed segments now also answer from rows that are still in memory. A node that came back had spent over a third of its time on summaries and parents, which it read from sealed indexes. These runs gave no [receipts for a heavy flood](../bugs/open/T1730-receipts-for-a-heavy-flood.md), a rule that has since been taken back.
 
 ## Not adopted
 

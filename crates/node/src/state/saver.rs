@@ -23,9 +23,6 @@ const TIME_INTERVAL: Duration = Duration::from_secs(1);
 const INTERVAL: Duration = Duration::from_millis(500);
 /// Missing IDs and strays wait so long for each byte of the last save, or they would have a heal's gaps written with each change.
 const PAUSE_PER_BYTE: Duration = Duration::from_micros(1);
-/// Gaps wait four times as long for each byte beyond these. A listener gets a hundred peers at its start, and each would have it
-/// save all the others.
-const PROMPT_SIZE_MAX: usize = 16 << 10;
 /// How long new evidence waits for a sync of the pool, and how long a save waits after that to leave out the old.
 const SYNC_WAIT: Duration = Duration::from_millis(100);
 const LONG_SYNC_WAIT: Duration = Duration::from_millis(900);
@@ -118,9 +115,8 @@ impl Saver {
         let ((now, at), (then, given_at)) = (&self.latest, &self.given);
         let are_lists_new =
             differ(&now.saved.names, &then.saved.names) || differ(&now.saved.strays, &then.saved.strays);
-        let (are_gaps_new, has_first_peer) =
-            (differ(&now.saved.gaps, &then.saved.gaps), now.has_had_peers != then.has_had_peers);
-        if are_lists_new || are_gaps_new || has_first_peer {
+        let is_weighty = differ(&now.saved.gaps, &then.saved.gaps) || now.has_had_peers != then.has_had_peers;
+        if are_lists_new || is_weighty {
             self.pending.note();
         }
         if self.saving.as_ref().is_some_and(|it| !it.is_finished()) {
@@ -128,13 +124,11 @@ impl Saver {
         }
         let Writer { is_failing, has_superseded, size, .. } = *self.writer.lock().expect("panics abort");
         let age = *at - *given_at;
-        let has_paused_for = |bytes: usize| age >= INTERVAL.min(PAUSE_PER_BYTE * bytes as u32);
         let is_due = self.is_urgent
-            || has_first_peer
-            || are_gaps_new && has_paused_for(4 * size.saturating_sub(PROMPT_SIZE_MAX))
+            || is_weighty
             || now.saved.unpaid_before_ms != then.saved.unpaid_before_ms && age >= INTERVAL
             || now.saved.evidence.told != then.saved.evidence.told
-            || are_lists_new && has_paused_for(size)
+            || are_lists_new && age >= INTERVAL.min(PAUSE_PER_BYTE * size as u32)
             || age >= INTERVAL
                 && (is_failing
                     || has_superseded

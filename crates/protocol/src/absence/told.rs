@@ -18,8 +18,6 @@ use crate::{Instant, LinkId, NodeKey, SliceRange};
 
 /// A tick of a heal at 650,000 a second.
 const RECEIPTS_MAX: usize = 32 * Holding::KEPT_MAX;
-/// A tick in which the flood brings more gives none. They are more than their sender can name, so it needs a comparison anyway.
-const FLOODED_MAX: usize = 512;
 /// Another peer has confirmed what the flood brings by then. So a departure in a healthy network costs the other links nothing.
 const GRACE: Duration = Duration::from_secs(5);
 /// The peer is told so often that less is unlisted, and at once that nothing is.
@@ -65,8 +63,6 @@ pub(super) struct Told {
     told: Vec<SliceRange>,
     told_at: Instant,
     receipts: Vec<HalfId>,
-    /// How many of those the flood has brought.
-    flooded: usize,
 }
 
 /// What a peer's news are made from.
@@ -109,8 +105,7 @@ impl Told {
         Self { link: Some(link), key, linked_at: now, present_at_link, held_at_link, due, ..Self::default() }
     }
 
-    pub fn owe_receipt(&mut self, id: &TransactionId, is_flooded: bool) {
-        self.flooded += usize::from(is_flooded);
+    pub fn owe_receipt(&mut self, id: &TransactionId) {
         self.receipts.extend((self.receipts.len() < RECEIPTS_MAX).then(|| HalfId::of(id)));
     }
 
@@ -141,8 +136,6 @@ impl Told {
         let is_new = std::mem::replace(&mut self.claim, claimant.version) != claimant.version;
         let mut news = Vec::from_iter(is_new.then(|| Holding::Claim(claimant.claim.clone())));
         let mut receipts = std::mem::take(&mut self.receipts);
-        let is_heavy = std::mem::take(&mut self.flooded) > FLOODED_MAX;
-        receipts.retain(|_| !is_heavy);
         receipts.sort_unstable();
         news.extend(receipts.chunks(Holding::KEPT_MAX).map(|ids| Holding::Kept(ids.to_vec())));
         news
