@@ -156,6 +156,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [own-code-measured](decisions/own-code-measured.md) | What the free lists and our own SHA-256 each save by themselves |
 | [cost-before-the-first-payment](decisions/cost-before-the-first-payment.md) | What a lightly loaded node spends its time on, and what each saving would cost |
 | [flat-profile](decisions/flat-profile.md), [cache-misses](decisions/cache-misses.md) | Many small cuts in CPU, and an aim that was missed |
+| [cheaper-nodes](decisions/cheaper-nodes.md) | The heal and a calm node beside 0.3.0, and what stands in the way of each aim |
 | [what-a-link-costs](decisions/what-a-link-costs.md) | Wake-ups, packets and ticks in a calm network, and what each longer wait would save |
 | [lanes](decisions/lanes.md) | BBR, and more than one connection for a link |
 | [narrow-paths](decisions/narrow-paths.md) | Finding that a path drops large packets |

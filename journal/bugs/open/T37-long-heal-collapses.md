@@ -1,7 +1,7 @@
 # T37: a heal that took over 20 s on busy processors collapsed
 
 - **Kind:** Late payments
-- **Summary:** With a fifth of a core for each node, a long heal is late: 26 to 31 s with chains, about 40 s with very uneven sides, and up to 48 s with three. New payments can take 20 s meanwhile.
+- **Summary:** With a fifth of a core for each node, a long heal can be late: 19 to 31 s with chains, about 40 s with very uneven sides, and up to 48 s with three. New payments can take 20 s meanwhile.
 - **State:** open on crowded processors, and [fixed for a single node](#one-node-is-in-time-again). One cause is fixed, which came with the fix of [T7](T7-heal-short-of-processor-time.md), and [part of another](#bookkeeping-that-grew-with-the-links). The real case [still failed](#still-open) after each. After [the last fixes](#a-search-for-each-late-payment-and-a-window-that-shut) it healed in 32 and 38 s.
 - **Test:** `heals::such_a_heal_should_take_thirty_seconds` is expected to fail: a simulated heal with a ninth of a core takes 32.9 s. Only real nodes show it with a fifth. Several tests that this page names went with the rules that they showed.
 - **How it showed:** `fleet-partition.toml` on 80 real nodes and 16 cores, with `--set network.listening=0.45`. `4d7d72a` healed in 33.7 s. `f97a773` had not healed when the run ended, 48 s after the cut, and turned 11% of submissions away, or 60% on a noisier machine.
