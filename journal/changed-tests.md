@@ -1384,9 +1384,9 @@ A second reader found those as strict, with one loss. Each story under T600 stop
 | The schema's check of a listing | It requires the last line's `end` | Stricter |
 | `restart_forgets_a_void_that_was_being_searched_for` | It removes the file's second copy too | Not yet |
 | `processors_that_carry_a_surge_should_get_over_a_shortage` | It passed, and now must. A shortage that is twice as deep is T160's expected failure | Not yet |
-| `nor_do_outages_of_any_length_and_files_that_vanish_and_return` | It failed under load, in 0.3.0 too: 20 of 347 runs of seeds 13 and 42, with 80 at once on four cores. The first guess was an image taken while the roll was written, but the state lasted. A growing file was away at a start that missed nothing, and returned under the running store, so `verify` called it unlisted. The test now removes such a file and imports nothing from it, before it checks that all acknowledged transactions are held. Then 0 of 323 runs failed | Not yet. It no longer objects to an unlisted file that has been away |
-| `nor_if_it_has_been_linked_for_long` | It asked at one instant whether the node is whole. Beside a peer that never pulls, the node was not for 16 of 200 s before the fix of W1474, which moved one such episode to that instant. It now allows 25 of 200, wants all payments 100 s sooner, and forbids 404s for 100 s longer | Not yet |
-| `only_one_stream_stalls` | Its proxy knew a stream only at a connection's start, and so missed TypeScript's, which Node.js opens on a used one. It now stalls those too | Not yet |
-| `a_partition_behind_a_load_balancer_heals_although_each_side_has_filled_its_links` | Its set-up required all links to be filled after ten minutes, which is the balancer's luck, and failed once other random draws were made. The cut now goes on until they are, for an hour at most. The limit on the heal is the same | Not yet |
+| `nor_do_outages_of_any_length_and_files_that_vanish_and_return` | It failed under load, in 0.3.0 too: 20 of 347 runs of seeds 13 and 42, with 80 at once on four cores. The first guess was an image taken while the roll was written, but the state lasted. A growing file was away at a start that missed nothing, and returned under the running store, so `verify` called it unlisted. The test now removes such a file and imports nothing from it, before it checks that all acknowledged transactions are held. Then 0 of 323 runs failed | Weaker. It removes a file that returns unlisted, where it should restart the store |
+| `nor_if_it_has_been_linked_for_long` | It asked at one instant whether the node is whole. Beside a peer that never pulls, the node was not for 16 of 200 s before the fix of W1474, which moved one such episode to that instant. It now allows 25 of 200, wants all payments 100 s sooner, and forbids 404s for 100 s longer | Weaker. The strict form is the expected failure of T1867 |
+| `only_one_stream_stalls` | Its proxy knew a stream only at a connection's start, and so missed TypeScript's, which Node.js opens on a used one. It now stalls those too | Stricter |
+| `a_partition_behind_a_load_balancer_heals_although_each_side_has_filled_its_links` | Its set-up required all links to be filled after ten minutes, which is the balancer's luck, and failed once other random draws were made. The cut now goes on until they are, for an hour at most. The limit on the heal is the same | Weaker in its set-up. The earlier deadline is the expected failure of T1868 |
 | `processors_that_carry_a_surge_should_get_over_a_shortage`, again | It had passed only by its seed: the same build failed on two of four ([T160](bugs/open/T160-surge-short-of-processor-time.md)). Seed 1 now fails too. It has three seeds, and is expected to fail as in 0.3.0 | Not yet |
-| `a_stop_asks_about_a_late_receipt_too_and_waits_a_while_for_the_pledge_to_empty` | It requires the longer wait of W1865 while a question is open | Not yet |
+| `a_stop_asks_about_a_late_receipt_too_and_waits_a_while_for_the_pledge_to_empty` | It requires the longer wait of W1865 while a question is open | As strict, but it no longer checks the wait of 1 s without a question |

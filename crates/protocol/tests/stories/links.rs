@@ -236,13 +236,24 @@ fn links_that_fill_every_slot_are_renewed_without_holding_anything_up() {
 
 #[test]
 fn a_partition_behind_a_load_balancer_heals_although_each_side_has_filled_its_links() {
+    fill_links_behind_a_balancer_and_heal(3600);
+}
+
+/// A known issue: `journal/bugs/open/T1868-last-link-behind-a-balancer.md`.
+#[test]
+#[should_panic(expected = "some have not filled their links")]
+fn each_side_should_have_filled_them_within_ten_minutes() {
+    fill_links_behind_a_balancer_and_heal(660);
+}
+
+fn fill_links_behind_a_balancer_and_heal(filled_by_s: u64) {
     let mut network = behind_a_balancer(12, 1, |_| {});
     network.run_for(seconds(60));
     network.cut_off(0..6);
     network.run_for(seconds(600));
     // It is the balancer's luck when a node finds the last peer that it lacks.
     while !(0..12).all(|node| network.peers(node, is_outbound).len() == 4) {
-        assert!(network.now().since_start() < seconds(3600), "some have not filled their links");
+        assert!(network.now().since_start() < seconds(filled_by_s), "some have not filled their links");
         network.run_for(seconds(10));
     }
     network.heal();
