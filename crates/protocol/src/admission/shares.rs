@@ -7,29 +7,22 @@
 //! customer has always had more than the overdraft. What is drawn counts against the limits as usual, so the heaviest pay for it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use crate::measure::Rate;
 use crate::{CustomerId, Instant};
 
 /// Longer than the limits usually stay shut. The overdraft then adds at most a second to the line's queue.
-const MEMORY: Duration = Duration::from_secs(4);
+const MEMORY_MS: u64 = 4000;
 const OVERDRAFT_SHARE: f64 = 0.25;
 
+#[derive(Default)]
 pub(crate) struct Shares {
     /// Whose submissions these are, and what it has had.
-    current: (CustomerId, Rate),
+    current: (CustomerId, Rate<MEMORY_MS>),
     /// The same for the others that have had anything.
-    others: BTreeMap<CustomerId, Rate>,
-    with_room: Rate,
-    overdrawn: Rate,
-}
-
-impl Default for Shares {
-    fn default() -> Self {
-        let none = Rate::new(MEMORY);
-        Self { current: (CustomerId::default(), none), others: BTreeMap::new(), with_room: none, overdrawn: none }
-    }
+    others: BTreeMap<CustomerId, Rate<MEMORY_MS>>,
+    with_room: Rate<MEMORY_MS>,
+    overdrawn: Rate<MEMORY_MS>,
 }
 
 impl Shares {
@@ -38,7 +31,7 @@ impl Shares {
         if customer != self.current.0 {
             let had = self.others.remove(&customer).unwrap_or_else(|| {
                 self.others.retain(|_, had| had.count(now) >= 1.0);
-                Rate::new(MEMORY)
+                Rate::default()
             });
             self.others.extend([std::mem::replace(&mut self.current, (customer, had))]);
         }
@@ -78,7 +71,7 @@ mod tests {
     fn customers_that_have_long_been_idle_are_forgotten() {
         let mut shares = Shares::default();
         for customer in 0..1000 {
-            let now = Instant::from_start(MEMORY * customer);
+            let now = Instant::from_start(std::time::Duration::from_millis(MEMORY_MS) * customer);
             shares.turn_to(now, CustomerId(customer.into()));
             shares.accepted(now, 400, true);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::naming::ID_SIZE;
-use super::{Checks, Node, Standing};
+use super::{Checks, Node};
 use crate::context::work::price;
 use crate::holdings::{Holdings, STUFFED_FROM, subset};
 use crate::pull::responder;
@@ -19,7 +19,7 @@ const PART_SIZE: usize = 7;
 impl Checks {
     pub(super) fn answer_describe(
         &mut self,
-        node: &mut Node<impl Pool, impl Standing>,
+        node: &mut Node<impl Pool>,
         (link, salt): (LinkId, &Salt),
         Describe { missing_in, parity, queries }: Describe,
         mut room: usize,
@@ -48,7 +48,7 @@ impl Checks {
     }
 
     /// What the node knows at first hand to exist and lacks, in about so many bytes. A stranger's word goes no further.
-    fn missing_in(&self, node: &mut Node<impl Pool, impl Standing>, range: SliceRange, room: usize) -> Described {
+    fn missing_in(&self, node: &mut Node<impl Pool>, range: SliceRange, room: usize) -> Described {
         let (now, Node { holdings, pulls, standing, .. }) = (node.context.now, node);
         let is_heeded = |link| self.naming.is_linked(link) && !standing.is_stranger(now, link);
         let mut missing = Vec::from_iter(holdings.named.to_tell(range, is_heeded));
@@ -71,14 +71,7 @@ impl Checks {
     }
 
     /// What a pull would bring last goes first: the newest slices, and in each what was admitted last.
-    pub(super) fn answer_name(
-        &mut self,
-        now: Instant,
-        link: LinkId,
-        holdings: &mut Holdings<impl Pool>,
-        pull: &Pull,
-        room: usize,
-    ) -> Check {
+    pub(super) fn answer_name(&mut self, node: &mut Node<impl Pool>, link: LinkId, pull: &Pull, room: usize) -> Check {
         let limit = (pull.limit as usize).min(Check::IDS_MAX).min(room.div_ceil(ID_SIZE));
         if limit == 0 {
             return Check::Named(Vec::new(), Vec::new());
@@ -87,7 +80,7 @@ impl Checks {
         for (held, outcome) in pull.slices.iter().zip(&mut outcomes).rev() {
             let room @ 1.. = limit - ids.len() else { break };
             let lacking = |it: &mut _| responder::lacking(it, &pull.salt, held, STUFFED_FROM as usize).ok();
-            *outcome = match self.paid(now, link, holdings, lacking) {
+            *outcome = match self.paid(node.context.now, link, node.holdings, lacking) {
                 Some(None) => Outcome::Undecodable,
                 Some(Some(entries)) => {
                     ids.extend(entries.iter().rev().take(room).map(|entry| entry.id));

@@ -14,14 +14,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
 
+use super::Node;
 use super::pause::Pause;
-use super::{Node, Standing};
 use crate::context::{Context, Violation};
 use crate::denial::Answer;
 use crate::holdings::Holdings;
 use crate::holdings::subset::{ARRIVALS_PER_GROUP, Verifier};
 use crate::links::Peer;
-use crate::pull::pulls;
 use crate::reconcile::Pair;
 use crate::wire::{Check, Describe, Described, ParityQuery, Parts, Query};
 use crate::{Finding, Instant, Key, LinkId, Message, Output, Pool, SliceRange, Ticket};
@@ -47,7 +46,7 @@ const PAUSE_MAX: Duration = Duration::from_secs(2);
 const QUEUED_MAX: usize = 4096;
 
 #[derive(Default)]
-pub(super) struct Barrier {
+pub(crate) struct Barrier {
     /// The reads that wait for the next round.
     queued: Reads,
     queued_count: usize,
@@ -122,7 +121,7 @@ impl Barrier {
     }
 
     /// Ends a round that is over, begins one that is due, and sends what the legs have to ask.
-    pub fn advance(&mut self, node: &mut Node<impl Pool, impl Standing>) {
+    pub fn advance(&mut self, node: &mut Node<impl Pool>) {
         self.review(node);
         if self.round.is_none() && !self.queued.is_empty() && node.context.now >= self.next_round_at {
             self.round = Some(self.begin(node));
@@ -144,15 +143,15 @@ impl Barrier {
         holdings.take_work();
     }
 
-    fn begin(&mut self, node: &mut Node<impl Pool, impl Standing>) -> Round {
+    fn begin(&mut self, node: &mut Node<impl Pool>) -> Round {
         let (live, Node { context, links, holdings, standing, .. }) = (node.zones.live(), node);
         let (now, reads) = (context.now, std::mem::take(&mut self.queued));
         self.queued_count = 0;
-        let range = reads.keys().copied().reduce(hull).unwrap_or(live).within(holdings.span());
+        let range = reads.keys().copied().reduce(SliceRange::spanning).unwrap_or(live).within(holdings.span());
         let reach = ParityQuery::WIDTH_MAX / 2;
         let near = SliceRange { start: Slice(live.start.0.saturating_sub(reach)), end: Slice(live.start.0 + reach) };
         let recent = || self.recent.iter().filter(|it| now - it.0 <= RECENT && near.within(range).contains(it.1));
-        let moving = recent().map(|it| SliceRange::of_slice(it.1)).fold(live, hull).within(range);
+        let moving = recent().map(|it| SliceRange::of_slice(it.1)).fold(live, SliceRange::spanning).within(range);
         // As many again may come while the answers do, and then while they wait.
         let expected = recent().count() * (RECENT + PARITY_WAIT).as_millis() as usize / RECENT.as_millis() as usize;
         let groups = (expected / ARRIVALS_PER_GROUP + 1).min(ParityQuery::GROUPS_MAX);
@@ -183,7 +182,7 @@ impl Barrier {
         let is_refusal = answer.parts.len() < question.queries.len()
             || answer.parts.contains(&Parts::Refused)
             || question.has_parity && answer.parities.is_empty();
-        let queued = pulls::queued(peer, now - question.asked_at).saturating_sub(QUEUE_TOLERATED);
+        let queued = peer.round_trip().queued(now - question.asked_at).saturating_sub(QUEUE_TOLERATED);
         self.pauses.entry(link).or_default().answered(now, YIELD_FACTOR * queued, is_refusal);
         let Some(round) = self.round.as_mut().filter(|_| question.is_current) else { return Ok(()) };
         let Some(leg) = round.legs.get_mut(&link) else { return Ok(()) };
@@ -209,7 +208,7 @@ impl Barrier {
     }
 
     /// Decides the reads once no peer is waited for any more.
-    fn review(&mut self, node: &mut Node<impl Pool, impl Standing>) {
+    fn review(&mut self, node: &mut Node<impl Pool>) {
         let (now, Node { context, links, holdings, standing, .. }) = (node.context.now, node);
         let Some(round) = &mut self.round else { return };
         if let Some(verifier) = &round.verifier {
@@ -279,8 +278,4 @@ impl Round {
         };
         Some((queries, Message::Check(Box::new(Check::Describe(describe)))))
     }
-}
-
-fn hull(one: SliceRange, other: SliceRange) -> SliceRange {
-    SliceRange { start: one.start.min(other.start), end: one.end.max(other.end) }
 }

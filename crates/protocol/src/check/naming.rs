@@ -16,7 +16,7 @@ use crate::holdings::Holdings;
 use crate::holdings::sketcher::Sketcher;
 use crate::links::Peer;
 use crate::measure::TokenBucket;
-use crate::pull::pulls::{self, Pulls};
+use crate::pull::pulls::Pulls;
 use crate::types::link_map::LinkMap;
 use crate::types::range::FLIGHT_TIME;
 use crate::wire::{Check, Description, Fingerprint, Held, Outcome, Page, Pull, SliceFingerprint};
@@ -49,7 +49,7 @@ const SPARE_SYNDROMES: usize = 10;
 /// A link rests for so many times as long as an answer has queued.
 const YIELD_FACTOR: u32 = 10;
 
-pub(super) struct Naming {
+pub(crate) struct Naming {
     peers: LinkMap<Namer>,
     rations: [TokenBucket; 4],
 }
@@ -215,7 +215,7 @@ impl Naming {
             return Err(Violation("an answer that does not fit its question"));
         }
         self.rations[ration].earn((ID_SIZE * (limit - ids.len())) as f64);
-        let queued = pulls::queued(peer, now - asked_at);
+        let queued = peer.round_trip().queued(now - asked_at);
         namer.pause.answered(now, YIELD_FACTOR * queued, outcomes.is_empty() || outcomes.contains(&Outcome::Refused));
         let is_wanting = ids.len() == limit || outcomes.contains(&Outcome::Done) && namer.claims.len() > slices.len();
         namer.limit =

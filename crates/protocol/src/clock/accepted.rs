@@ -103,7 +103,7 @@ impl Clock {
     pub(super) fn hold_acceptances_against(&mut self, Reading { voter, clock, keeping, .. }: Reading, own: Own) {
         let (now, tolerance, is_refuted) =
             (self.now.instant, self.tolerance, self.poll.later_than(self.wall).is_some());
-        let has_stepped = keeping == Keeping::AfterStep && (voter != Voter::Inbound || !self.poll.has_outbound_votes());
+        let has_stepped = keeping == Keeping::AfterStep && (voter != Voter::Inbound || !self.poll.votes.has_outbound());
         for it in &mut self.accepted_by {
             if has_stepped && tolerance.is_behind(it.clock, clock) {
                 (it.peers_step_ms, it.peer_stepped_at) = (it.peers_step_ms.min(clock.abs_diff(it.clock)), now);
@@ -123,7 +123,7 @@ impl Clock {
         let (now, wall, tolerance) = (self.now.instant, self.wall, self.tolerance);
         self.accepted_by.retain(|it| now < it.lapses_at);
         let is_confirmed = self.is_synchronised()
-            || self.has_witnesses() && self.poll.confirmed().is_some_and(|it| !tolerance.is_behind(wall, it.latest));
+            || self.has_witnesses() && self.poll.confirmed.is_some_and(|it| !tolerance.is_behind(wall, it.latest));
         for it in self.accepted_by.iter_mut().filter(|it| tolerance.is_same(it.clock, wall)) {
             if self.poll.later_than(wall).is_some() {
                 it.doubted_from_ms = it.unheard_ms.into_iter().fold(it.doubted_from_ms, u64::min);

@@ -23,7 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub(super) struct Telling {
     started_at: Instant,
     /// The peers that have only hearsay to give, each with its key and whether it listens.
-    untold: LinkMap<(Footing, NodeKey, bool)>,
+    pub untold: LinkMap<(Footing, NodeKey, bool)>,
     /// When a peer first told the time in this run.
     first_word_at: Option<Instant>,
     pub is_hearsay: bool,
@@ -81,11 +81,6 @@ impl Clock {
             Footing::Told => self.telling.untold.remove(&link),
             _ => self.telling.untold.insert(link, (footing, key, listens)),
         };
-        self.weigh_hearsay();
-    }
-
-    pub(super) fn forget_footing(&mut self, link: LinkId) {
-        self.telling.untold.remove(&link);
         self.weigh_hearsay();
     }
 

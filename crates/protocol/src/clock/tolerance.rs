@@ -8,7 +8,7 @@ use crate::Instant;
 /// How old a reading may be when it is heard. That makes a peer's clock look behind, and never ahead.
 const LAG_MAX_MS: i64 = 10_000;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Tolerance {
     pub error_ms: i64,
 }

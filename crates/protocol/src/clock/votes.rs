@@ -38,7 +38,7 @@ impl Estimate {
 
 #[derive(Default)]
 pub(super) struct Votes {
-    readings: LinkMap<Reading>,
+    pub readings: LinkMap<Reading>,
 }
 
 /// What a peer has said of the time.
@@ -51,16 +51,12 @@ pub(super) struct Reading {
 }
 
 impl Votes {
-    pub fn heard(&mut self, link: LinkId, reading: Reading) {
-        self.readings.insert(link, reading);
-    }
-
-    pub fn link_down(&mut self, link: LinkId) {
-        self.readings.remove(&link);
-    }
-
     pub fn last_heard(&self, link: LinkId) -> Option<(Offset, Instant)> {
         self.readings.get(&link).map(|reading| (reading.clock, reading.heard_at))
+    }
+
+    pub fn has_outbound(&self) -> bool {
+        self.outbound().next().is_some()
     }
 
     /// Two clocks for each outbound vote, so that a netgroup which is evenly divided gives half a vote to each side.
@@ -134,9 +130,7 @@ impl Votes {
     pub fn confirmed(&self) -> Option<Estimate> {
         let outbound = self.outbound_halves();
         let inbound: Vec<_> = self.inbound().min().into_iter().chain(self.inbound().max()).collect();
-        let with = |clock: Option<&Offset>| {
-            Estimate::of(outbound.iter().chain(clock).chain(clock).copied().collect::<Vec<_>>())
-        };
+        let with = |clock: Option<&Offset>| Estimate::of(outbound.iter().chain(clock).chain(clock).copied().collect());
         let (low, high) = (with(inbound.first())?, with(inbound.last())?);
         let alone = with(None).unwrap_or(low);
         Some(Estimate { earliest: low.earliest.min(alone.earliest), latest: high.latest.max(alone.latest) })

@@ -1,13 +1,11 @@
 //! The repair's budgets of processor time. Each job has its own, so that none can starve another.
 
-use std::time::Duration;
-
 use super::work::Work;
 use crate::measure::Rate;
 use crate::{Instant, LinkId};
 
 /// A pass may come a round after what made the peer differ.
-const LATE_MEMORY: Duration = Duration::from_secs(8);
+const LATE_MEMORY_MS: u64 = 8000;
 
 pub(crate) struct Budgets {
     /// For probes, and for the pulls of peers.
@@ -19,13 +17,13 @@ pub(crate) struct Budgets {
     /// For the slices that have changed, and that a peer has the node hash again.
     pub rehashing: Work,
     /// The admissions whose stamps are not of the present. Each may call for splits.
-    late: Rate,
+    late: Rate<LATE_MEMORY_MS>,
 }
 
 impl Budgets {
     pub fn new(now: Instant) -> Self {
         let [answering, pulling, splits] = [now; 3].map(Work::new);
-        Self { answering, pulling, splits, rehashing: Work::for_rehashing(now), late: Rate::new(LATE_MEMORY) }
+        Self { answering, pulling, splits, rehashing: Work::for_rehashing(now), late: Rate::default() }
     }
 
     pub fn link_up(&mut self, link: LinkId, now: Instant) {

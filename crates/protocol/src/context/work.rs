@@ -64,6 +64,7 @@ pub(crate) mod price {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Work {
     shared: TokenBucket,
     own: LinkMap<TokenBucket>,

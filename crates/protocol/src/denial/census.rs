@@ -43,7 +43,7 @@ impl Census {
 
     /// Peers keep what has expired a little longer, but only for each other.
     pub fn conclude(&self, context: &mut Context, wave: &Wave, alive_from: Slice) {
-        let asked = wave.legs.values().filter(|leg| leg.is_sent()).count() as u32;
+        let asked = wave.legs.values().filter(|leg| leg.sent_at.is_some()).count() as u32;
         for (&(ticket, id), holders) in self.clients.iter().zip(&self.holders) {
             let holding = if id.slice() < alive_from { 0 } else { holders.len() as u32 };
             context.output(Output::Found { ticket, finding: Finding::Holders { asked, holding } });

@@ -26,7 +26,8 @@ const WASTED_BYTES_PER_SECOND: f64 = 1000.0;
 /// A fetch is answered with no more once it has this many bytes.
 const ANSWER_SIZE: u32 = 64 * 1024;
 
-pub(super) struct Fetcher {
+#[derive(Default)]
+pub(crate) struct Fetcher {
     wanted: BTreeMap<TransactionId, Want>,
     /// How many more bodies each open fetch may bring.
     open: BTreeMap<LinkId, usize>,
@@ -37,6 +38,7 @@ pub(super) struct Fetcher {
     serving: TokenBucket,
 }
 
+#[derive(Default)]
 struct Want {
     /// None for an ancestor, or for a name.
     tickets: Vec<Ticket>,
@@ -48,7 +50,7 @@ struct Want {
 
 /// How a peer knows of a transaction that it has proven.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Source {
+pub(crate) enum Source {
     Held,
     /// It has passed on the proof of a node beyond it that holds it.
     Forwarded,
@@ -56,16 +58,9 @@ pub(super) enum Source {
     Known,
 }
 
-impl Want {
-    fn give_up(self, context: &mut Context) {
-        self.tickets.into_iter().for_each(|ticket| conclude(context, ticket, Finding::Exists));
-    }
-}
-
 impl Fetcher {
     pub fn new(context: &Context) -> Self {
-        let (wanted, open, children) = Default::default();
-        Self { wanted, open, children, resumes_at: context.now, serving: budget(context, 1.0) }
+        Self { resumes_at: context.now, serving: budget(context, 1.0), ..Self::default() }
     }
 
     pub fn link_down(&mut self, link: LinkId) {
@@ -95,8 +90,7 @@ impl Fetcher {
         }
         let from = if node.knowledge.is_live(id.slice()) { now + FLOOD_WAIT } else { now };
         let holder = (source == Source::Held).then_some((link, from));
-        let want =
-            self.wanted.entry(id).or_insert(Want { tickets: Vec::new(), is_fetched: false, holder, until: now + WAIT });
+        let want = self.wanted.entry(id).or_insert(Want { holder, until: now + WAIT, ..Want::default() });
         want.holder = want.holder.or(holder.filter(|_| !want.is_fetched));
         want.tickets.extend(ticket);
     }
@@ -105,7 +99,7 @@ impl Fetcher {
     pub fn want_named(&mut self, now: Instant, link: LinkId, id: TransactionId) {
         if self.wanted.len() < WANTED_MAX {
             let holder = Some((link, now + FLOOD_WAIT));
-            self.wanted.entry(id).or_insert(Want { tickets: Vec::new(), is_fetched: false, holder, until: now + WAIT });
+            self.wanted.entry(id).or_insert(Want { holder, until: now + WAIT, ..Want::default() });
         }
     }
 
@@ -124,7 +118,8 @@ impl Fetcher {
         for (_, child) in Vec::from_iter(self.children.extract_if(.., |(since, _)| now - *since >= WAIT)) {
             self.waste(node.context, &child);
         }
-        self.wanted.extract_if(.., |_, want| now >= want.until).for_each(|(_, want)| want.give_up(node.context));
+        let tickets = self.wanted.extract_if(.., |_, want| now >= want.until).flat_map(|(_, want)| want.tickets);
+        tickets.for_each(|ticket| conclude(node.context, ticket, Finding::Exists));
         self.send(node.context);
     }
 
@@ -179,12 +174,7 @@ impl Fetcher {
         let is_here = |id: &TransactionId| self.children.iter().any(|(_, it)| it.id() == id);
         let parents = self.children.iter().flat_map(|(since, child)| child.parents().map(|id| (id, *since + WAIT)));
         for (id, until) in parents.filter(|(id, _)| !is_here(id) && lacks(id, &ready)).take(CHILDREN_MAX) {
-            self.wanted.entry(id).or_insert(Want {
-                tickets: Vec::new(),
-                is_fetched: false,
-                holder: Some((link, now)),
-                until,
-            });
+            self.wanted.entry(id).or_insert(Want { holder: Some((link, now)), until, ..Want::default() });
         }
         self.send(node.context);
         Ok(ready)

@@ -23,6 +23,7 @@ pub(super) struct Own {
 }
 
 /// The same for what the pool held at the start, or has got back by itself.
+#[derive(Default)]
 pub(super) struct Earlier {
     own: Own,
     /// The stamps that have yet to be read. That is done only at a question.

@@ -69,7 +69,7 @@ impl Outcome {
 pub(super) struct Leg {
     pub is_outbound: bool,
     pub role: Role,
-    sent_at: Option<Instant>,
+    pub sent_at: Option<Instant>,
     pub word: Option<Word>,
     /// The indices that it doubts at first hand.
     unsure: BTreeSet<u16>,
@@ -86,16 +86,8 @@ impl Leg {
         Self { is_outbound, role, sent_at, word, unsure, claims, is_heard, has_left }
     }
 
-    pub fn is_sent(&self) -> bool {
-        self.sent_at.is_some()
-    }
-
     pub fn is_unsent(&self) -> bool {
-        self.is_open() && !self.is_sent()
-    }
-
-    pub fn sent(&mut self, now: Instant) {
-        self.sent_at = Some(now);
+        self.is_open() && self.sent_at.is_none()
     }
 
     pub fn is_open(&self) -> bool {

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::TransactionId;
 
-use super::{Flood, Item, Sender};
+use super::{Flood, Item, Sender, Upstream};
 use crate::context::Context;
 use crate::context::pace::Pace;
 use crate::links::Links;
@@ -24,7 +24,7 @@ use crate::{Instant, LinkId, Message};
 /// A peer depends on the node while it takes more than so many a second, and this share of what all other peers bring.
 const TAKEN_MIN: f64 = 1.0;
 const TAKEN_SHARE: f64 = 0.25;
-const MEMORY: Duration = Duration::from_secs(2);
+const MEMORY_MS: u64 = 2000;
 /// Enough for a queue to show. Any longer, and a peer among wrong clocks would have lost its proof already.
 const OPENS_AFTER: Duration = Duration::from_millis(500);
 /// A listener asks whoever announces first. This is enough for its own upstream peers to, and well within the flood's time.
@@ -48,23 +48,16 @@ pub(super) struct Conduits {
     delayed: VecDeque<(Instant, Item)>,
 }
 
+#[derive(Default)]
 struct Taker {
-    brought: Rate,
-    taken: Rate,
+    brought: Rate<MEMORY_MS>,
+    taken: Rate<MEMORY_MS>,
     depends_since: Option<Instant>,
     is_open: bool,
     /// For the sake of the conduit alone.
     is_subscribed: bool,
     subscribes_from: Instant,
     paused_until: Instant,
-}
-
-impl Default for Taker {
-    fn default() -> Self {
-        let ([brought, taken], (depends_since, is_open, is_subscribed, subscribes_from, paused_until)) =
-            ([Rate::new(MEMORY); 2], Default::default());
-        Self { brought, taken, depends_since, is_open, is_subscribed, subscribes_from, paused_until }
-    }
 }
 
 impl Conduits {
@@ -78,13 +71,7 @@ impl Conduits {
     }
 
     /// Returns the peers whose subscriptions are to change, each with whether it is to have one.
-    fn review(
-        &mut self,
-        now: Instant,
-        links: &Links,
-        can_spare: bool,
-        is_upstream: impl Fn(LinkId) -> bool,
-    ) -> Vec<(LinkId, bool)> {
+    fn review(&mut self, now: Instant, links: &Links, can_spare: bool, upstream: &Upstream) -> Vec<(LinkId, bool)> {
         let (mut changes, all): (_, f64) =
             (Vec::new(), self.takers.values().map(|it| it.brought.per_second(now)).sum());
         self.takers.retain(|&link, it| {
@@ -101,7 +88,7 @@ impl Conduits {
             let depends = has_room && takes_much && now >= it.paused_until;
             it.depends_since = it.depends_since.or(Some(now)).filter(|_| depends);
             it.is_open = it.depends_since.is_some_and(|at| now - at >= OPENS_AFTER);
-            let is_wanted = it.is_open && !is_upstream(link) && now >= it.subscribes_from;
+            let is_wanted = it.is_open && !upstream.contains(link) && now >= it.subscribes_from;
             if std::mem::replace(&mut it.is_subscribed, is_wanted) != is_wanted {
                 changes.push((link, is_wanted));
             }
@@ -158,7 +145,7 @@ impl Flood {
         let needed = copies as f64 * self.conduits.bytes.per_second(context.now);
         let fits = context.config.max_upload.is_none_or(|cap| needed < CAP_SHARE * cap.get() as f64);
         let can_spare = fits && !self.first_hop.uplink.is_limited(context.now) && pace != Pace::Behind;
-        for (link, is_wanted) in self.conduits.review(context.now, links, can_spare, |it| self.upstream.contains(it)) {
+        for (link, is_wanted) in self.conduits.review(context.now, links, can_spare, &self.upstream) {
             if is_wanted {
                 context.send(link, Message::Subscribe { insists: true });
                 self.seen.track(link);

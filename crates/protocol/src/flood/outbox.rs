@@ -22,7 +22,7 @@ const ANNOUNCED_FOR: Duration = Duration::from_secs(6);
 const ANNOUNCEMENTS_MAX: usize = 4096;
 /// A link is loaded if it has been given so much in the time that it takes to find an uplink thin.
 const LOADED_BYTES: f64 = 32_000.0;
-const LOADED_FOR: Duration = Duration::from_secs(4);
+const LOADED_FOR_MS: u64 = 4000;
 /// A push is prompt if it has at most so many bytes, beside what its link has lately been given in so many seconds.
 const PROMPT_PUSH: (f64, f64) = (8000.0, 0.25);
 
@@ -57,6 +57,7 @@ pub(super) struct Outbox {
     links: LinkMap<Outlet>,
 }
 
+#[derive(Default)]
 struct Outlet {
     announced: VecDeque<Announced>,
     /// The number of the first of those.
@@ -64,7 +65,7 @@ struct Outlet {
     pushed: u64,
     credit: u64,
     /// The bytes of the bodies that it has been given.
-    given: Rate,
+    given: Rate<LOADED_FOR_MS>,
 }
 
 struct Announced {
@@ -110,7 +111,7 @@ impl Outbox {
             }
         }
         if !indices.is_empty() {
-            outlet.announce(context, link, naming, announced(context.now, indices), receipt);
+            outlet.announce(context, link, naming, announced(context.now, indices));
         }
         Ok(())
     }
@@ -148,7 +149,7 @@ impl Outbox {
         let indices: Vec<_> = old.indices.drain(..).filter(|&at| at != TAKEN).collect();
         let new = Announced { at: context.now, batch: old.batch.clone(), indices, is_repeat: true, ..*old };
         if !new.indices.is_empty() {
-            outlet.announce(context, link, naming, new, None);
+            outlet.announce(context, link, naming, new);
         }
     }
 
@@ -177,12 +178,6 @@ impl Outbox {
     }
 }
 
-impl Default for Outlet {
-    fn default() -> Self {
-        Self { announced: VecDeque::new(), first: 0, pushed: 0, credit: 0, given: Rate::new(LOADED_FOR) }
-    }
-}
-
 impl Outlet {
     /// Returns their size.
     fn give(&mut self, now: Instant, entries: &[Entry]) -> usize {
@@ -191,14 +186,8 @@ impl Outlet {
         size
     }
 
-    fn announce(
-        &mut self,
-        context: &mut Context,
-        link: LinkId,
-        naming: Naming,
-        mut new: Announced,
-        receipt: Option<Receipt>,
-    ) {
+    fn announce(&mut self, context: &mut Context, link: LinkId, naming: Naming, mut new: Announced) {
+        let receipt = new.receipt.filter(|_| !new.is_repeat);
         context.send(link, Message::Announce(new.name(naming, receipt)));
         self.announced.push_back(new);
     }

@@ -150,12 +150,9 @@ impl Seen {
 
     /// From now on its short ID does not lead to its record, if it has one.
     pub fn disown(&mut self, id: &TransactionId) {
-        let (slice, long_id) = (id.slice(), self.naming.long_id(id));
-        let tag = self.naming.tag(long_id);
-        let Some(at) = self.collisions(ShortId { slice, tag }).find(|&at| self.records[at].long_id == long_id) else {
-            return;
-        };
-        let (hash, number) = (self.hasher.hash_one(tag), self.first.wrapping_add(at as u32));
+        let Some(SeenIndex(number)) = self.find_id(id) else { return };
+        let ShortId { slice, tag } = self.naming.short_id(id);
+        let hash = self.hasher.hash_one(tag);
         let row = self.tables.get_mut(&slice).and_then(|it| it.rows.find_mut(hash, |row| row.number == number));
         row.into_iter().for_each(|row| row.number = self.first.wrapping_sub(1));
     }
@@ -171,20 +168,18 @@ impl Seen {
         Some((self.records[at].long_id, is_repeat))
     }
 
-    pub fn contains(&self, short_id: ShortId, long_id: u64) -> bool {
-        self.find(short_id, long_id).is_some()
-    }
-
     pub fn find(&self, short_id: ShortId, long_id: u64) -> Option<SeenIndex> {
         let at = self.collisions(short_id).find(|&at| self.records[at].long_id == long_id)?;
         Some(SeenIndex(self.first.wrapping_add(at as u32)))
     }
 
+    pub fn find_id(&self, id: &TransactionId) -> Option<SeenIndex> {
+        self.find(self.naming.short_id(id), self.naming.long_id(id))
+    }
+
     /// Whether a transaction has just come, and not from a client.
     pub fn is_from_peer(&self, id: &TransactionId) -> bool {
-        let (short_id, long_id) = (self.naming.short_id(id), self.naming.long_id(id));
-        self.collisions(short_id)
-            .any(|at| self.records[at].long_id == long_id && self.records[at].holders & SUBMITTED == 0)
+        self.find_id(id).is_some_and(|it| !self.is_held_by(it, Holder(SUBMITTED)))
     }
 
     /// Whether so many have just come in a slice that peers, who have seen the same, need wide tags to tell them apart.

@@ -9,7 +9,7 @@ use crate::measure::Rate;
 
 pub(super) const HEAVY_FROM: usize = 16_000;
 /// Long enough to outlast the death of an upstream peer.
-const MEMORY: Duration = Duration::from_secs(2);
+const MEMORY_MS: u64 = 2000;
 /// A heavy flood that is held up brings less, and needs its room more than ever. So a peak fades by a factor of e in this time.
 const PEAK_MEMORY: Duration = Duration::from_secs(15);
 /// Tags get a bit more for each doubling of this rate. A full announcement then has a quarter of a false match.
@@ -17,38 +17,21 @@ const RATE_PER_TAG: usize = 4000;
 /// Two false matches in a first hop have all its bodies sent, so its tags get so many more.
 const FIRST_HOP_BITS: u8 = 3;
 
+#[derive(Default)]
 pub(super) struct Volume {
-    relayed: Rate,
-    submitted: Rate,
+    /// The bodies that come by the flood. Announcements would be free to forge.
+    pub relayed: Rate<MEMORY_MS>,
+    pub submitted: Rate<MEMORY_MS>,
     /// Transactions a second, as of the last tick, or what is left of a recent peak.
-    rate: usize,
+    pub rate: usize,
     ticked_at: Instant,
 }
 
-impl Default for Volume {
-    fn default() -> Self {
-        Self { relayed: Rate::new(MEMORY), submitted: Rate::new(MEMORY), rate: 0, ticked_at: Instant::default() }
-    }
-}
-
 impl Volume {
-    /// So many bodies have come by the flood. Announcements would be free to forge.
-    pub fn relayed(&mut self, now: Instant, count: usize) {
-        self.relayed.add(now, count);
-    }
-
-    pub fn submitted(&mut self, now: Instant, count: usize) {
-        self.submitted.add(now, count);
-    }
-
     pub fn tick(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
         let faded = self.heavy_rate() as f64 * (-elapsed.div_duration_f64(PEAK_MEMORY)).exp();
         self.rate = faded.max(self.relayed.per_second(now) + self.submitted.per_second(now)) as usize;
-    }
-
-    pub fn rate(&self) -> usize {
-        self.rate
     }
 
     pub fn is_heavy(&self) -> bool {

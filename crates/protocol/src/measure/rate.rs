@@ -6,14 +6,14 @@ use crate::Instant;
 
 /// How often something has happened lately: a count that decays exponentially.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Rate {
+pub(crate) struct Rate<const MEMORY_MS: u64 = 1000> {
     count: f64,
     counted_at: Instant,
-    /// The time in which the count falls by a factor of e.
+    /// The time in which the count falls by a factor of e. It begins as `MEMORY_MS`.
     pub memory: Duration,
 }
 
-impl Rate {
+impl<const MEMORY_MS: u64> Rate<MEMORY_MS> {
     pub fn new(memory: Duration) -> Self {
         Self { count: 0.0, counted_at: Instant::default(), memory }
     }
@@ -37,9 +37,9 @@ impl Rate {
     }
 }
 
-impl Default for Rate {
+impl<const MEMORY_MS: u64> Default for Rate<MEMORY_MS> {
     fn default() -> Self {
-        Self::new(Duration::from_secs(1))
+        Self::new(Duration::from_millis(MEMORY_MS))
     }
 }
 
@@ -49,7 +49,7 @@ mod tests {
 
     #[test]
     fn it_follows_a_steady_rate_and_forgets_it() {
-        let (mut rate, at) = (Rate::default(), |ms| Instant::from_start(Duration::from_millis(ms)));
+        let (mut rate, at) = (<Rate>::default(), |ms| Instant::from_start(Duration::from_millis(ms)));
         (0..1000).for_each(|step| rate.add(at(step * 10), 70));
         assert!((rate.per_second(at(10_000)) - 7000.0).abs() < 70.0);
         assert!(rate.per_second(at(20_000)) < 1.0);

@@ -1,7 +1,6 @@
 //! How much the node lacks, and how fast pulls are bringing it. This is the one definition of the backlog.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use crate::measure::Rate;
 use crate::{Instant, LinkId};
@@ -9,26 +8,21 @@ use crate::{Instant, LinkId};
 /// A backlog of so many transactions, beyond a second's traffic, means that the node has not caught up.
 const TOLERATED: f64 = 500.0;
 /// Long enough for a backlog to show that comes over a thin line.
-const REMEMBERED_FOR: Duration = Duration::from_secs(5);
+const REMEMBERED_FOR_MS: u64 = 5000;
 
+#[derive(Default)]
 pub(crate) struct Backlog {
     /// The first copies that pulls have brought: just now, in the last few seconds, and in all.
     pulled: Rate,
-    pulled_lately: Rate,
+    pulled_lately: Rate<REMEMBERED_FOR_MS>,
     pulled_total: u64,
     /// Those of the last few seconds that could be admitted. Orphans are free to forge, so only these prove a backlog.
-    admitted_lately: Rate,
+    admitted_lately: Rate<REMEMBERED_FOR_MS>,
     /// For each outbound peer, what that total will be once the node has what the peer was last seen to have more.
     targets: BTreeMap<LinkId, u64>,
 }
 
 impl Backlog {
-    pub fn new() -> Self {
-        let (pulled, pulled_total, targets) = Default::default();
-        let [pulled_lately, admitted_lately] = [Rate::new(REMEMBERED_FOR); 2];
-        Self { pulled, pulled_lately, pulled_total, admitted_lately, targets }
-    }
-
     /// An outbound peer has been seen to hold so many more.
     pub fn shown(&mut self, link: LinkId, surplus: u64) {
         self.targets.insert(link, self.pulled_total.saturating_add(surplus));

@@ -20,8 +20,8 @@ use rand::Rng;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::sketcher::Sketcher;
 use crate::context::work::price;
+use crate::holdings::sketcher::Sketcher;
 use crate::holdings::{self, Holdings, STUFFED_FROM};
 use crate::wire::{Description, Outcome, Page, SliceFingerprint};
 use crate::{Instant, Key, Pool, Salt, SliceRange, Unreadable};
@@ -44,7 +44,7 @@ pub(crate) const STUFFED_LIMIT: usize = DIFFERENCES_PER_PART * Description::PART
 /// Anybody can claim a stuffed slice, so that much is earned only by what is admitted.
 const WORTHWHILE_PER_GAINED: u64 = 16;
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct Claim {
     pub theirs: SliceFingerprint,
     pub made_at: Instant,
@@ -123,37 +123,7 @@ impl Prospect {
 
 impl Claim {
     pub fn new(theirs: SliceFingerprint, now: Instant, ripe_at: Instant, gain: u64) -> Self {
-        let (waited, was_refused, was_sketched, failed_sketches, was_speculative, is_proven, paging) =
-            Default::default();
-        Self {
-            theirs,
-            made_at: now,
-            renewed_at: now,
-            ripe_at,
-            waited,
-            held_up: waited,
-            gain,
-            lead: 0,
-            was_refused,
-            refusals: 0,
-            seeks_parent: false,
-            held_at_first: None,
-            gained: 0,
-            is_newest: false,
-            is_of_present: false,
-            is_known: false,
-            is_owed: false,
-            was_exact: false,
-            was_sketched,
-            failed_sketches,
-            was_speculative,
-            is_proven,
-            paging,
-            may_walk: false,
-            wants_stubs: false,
-            walk: None,
-            walked: 0,
-        }
+        Self { theirs, made_at: now, renewed_at: now, ripe_at, gain, ..Self::default() }
     }
 
     /// Whether it is for something that would have come by now, had the flood not missed it or the node not dropped it.

@@ -17,5 +17,3 @@ pub(crate) mod mending;
 pub(crate) mod pulls;
 pub(crate) mod responder;
 mod spreading;
-
-pub(crate) use crate::holdings::sketcher;

@@ -8,12 +8,12 @@ use std::time::Duration;
 use tidewire_transaction::{Entry, Slice, Transaction};
 
 use super::claim::MEMBERS_PER_SYNDROME_MIN;
-use super::sketcher::Sketcher;
 use super::spreading::Spreading;
 use crate::context::budgets::Budgets;
 use crate::context::work::price;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
+use crate::holdings::sketcher::Sketcher;
 use crate::links::{Links, Peer};
 use crate::measure::Rate;
 use crate::uploads::{Purpose, Uploads};
@@ -27,7 +27,7 @@ const WINDOW_MEMORY: Duration = Duration::from_millis(250);
 /// So many bytes of that hold up what is sent after them on a thin line.
 const BACKLOG_FROM: f64 = 2000.0;
 /// A peer may owe what it has been sent in about this time, up to so many bytes. Faster lines have no such queues.
-const RETURN_MEMORY: Duration = Duration::from_secs(1);
+const RETURN_MEMORY_MS: u64 = 1000;
 const RETURN_MAX: usize = 256 << 10;
 /// Once it is known how long pulls wait on their way out, it may owe what it delivers in that time and so much longer, and so
 /// many bytes more. That may be so many times what it is sent, up to so many bytes.
@@ -46,18 +46,24 @@ const _: () = assert!(REMINDER_SLICES <= OFFERED_MAX);
 #[derive(Default)]
 pub(crate) struct Responder {
     pub spreading: Spreading,
-    /// The bytes that each peer has lately been sent.
-    served: BTreeMap<LinkId, Rate>,
-    /// The same over a longer time.
-    served_lately: BTreeMap<LinkId, Rate>,
-    /// The bytes that the node's own pulls have brought from each in that time.
-    returned_lately: BTreeMap<LinkId, Rate>,
+    exchanges: BTreeMap<LinkId, Exchange>,
     timed_at: Instant,
-    /// When each was last [reminded](Self::remind), and of the slices before which.
-    reminded: BTreeMap<LinkId, (Instant, Slice)>,
+}
+
+#[derive(Default)]
+struct Exchange {
+    /// The bytes that a peer has lately been sent.
+    served: Rate,
+    /// The same over a longer time.
+    served_lately: Rate<RETURN_MEMORY_MS>,
+    /// The bytes that the node's own pulls have brought from it in that time.
+    returned_lately: Rate<RETURN_MEMORY_MS>,
+    /// When it was last [reminded](Responder::remind), and of the slices before which.
+    reminded: (Instant, Slice),
 }
 
 /// The answer to one pull.
+#[derive(Default)]
 struct Answer {
     entries: Vec<Entry>,
     limit: usize,
@@ -96,11 +102,13 @@ impl Responder {
         link: LinkId,
         (pull, bytes_max): (&Pull, Option<usize>),
     ) -> Result<Option<(usize, usize, Entry)>, Violation> {
-        let mut answer = self.begin(context.now, link, uploads.room_for_pull(link).min(pull.limit as usize));
+        let limit = uploads.room_for_pull(link).min(pull.limit as usize);
+        let earned =
+            if self.spreading.is_drained(context.now) { 0 } else { 2 * self.served(context.now, link) as usize };
         let path = links.get(link).map(|peer| peer.round_trip().shortest()).unwrap_or_default();
         let bounds = [bytes_max, self.spreading.answer_size_max(context.now, path)];
-        answer.bytes_max = bounds.into_iter().flatten().fold(answer.bytes_max, usize::min);
-        answer.leaves_out_in_flight = !link.is_circuit();
+        let bytes_max = bounds.into_iter().flatten().fold(limit * BYTES_PER_TRANSACTION + earned, usize::min);
+        let mut answer = Answer { limit, bytes_max, leaves_out_in_flight: !link.is_circuit(), ..Answer::default() };
         let serve = |held| {
             if !budgets.answering.allows(link, context.now) {
                 return Outcome::Refused;
@@ -133,7 +141,7 @@ impl Responder {
     ) {
         let age = context.now - peer.link.seniority + RELINKED_WITHIN;
         let start = Slice(newest.0.saturating_sub(age.as_millis() as u64 / Slice::MS));
-        let (at, next) = self.reminded.entry(link).or_default();
+        let (at, next) = &mut self.exchanges.entry(link).or_default().reminded;
         if context.now - *at < REMINDER_INTERVAL || pull.slices.first().is_none_or(|held| held.slice >= start) {
             return;
         }
@@ -154,21 +162,22 @@ impl Responder {
     }
 
     pub fn link_down(&mut self, link: LinkId) {
-        self.served.remove(&link);
-        self.served_lately.remove(&link);
-        self.returned_lately.remove(&link);
-        self.reminded.remove(&link);
+        self.exchanges.remove(&link);
     }
 
     /// A peer has sent these bodies for the node's own pulls.
     pub fn returned(&mut self, now: Instant, link: LinkId, bodies: &[Transaction]) {
         let bytes = bodies.iter().map(Transaction::size).sum();
-        self.returned_lately.entry(link).or_insert(Rate::new(RETURN_MEMORY)).add(now, bytes);
+        self.exchanges.entry(link).or_default().returned_lately.add(now, bytes);
     }
 
     /// Whether a peer is being sent a backlog.
     pub fn is_sending(&self, now: Instant, link: LinkId) -> bool {
-        self.served.get(&link).is_some_and(|served| served.count(now) > BACKLOG_FROM)
+        self.served(now, link) > BACKLOG_FROM
+    }
+
+    fn served(&self, now: Instant, link: LinkId) -> f64 {
+        self.exchanges.get(&link).map_or(0.0, |it| it.served.count(now))
     }
 
     /// The bytes that a peer may owe in return for a backlog. The node's pulls wait behind that, which passes for a queue on the
@@ -179,7 +188,8 @@ impl Responder {
             _ if sent <= BACKLOG_FROM => 0,
             // What it is sent says nothing of its own uplink, which may be much thinner.
             Some(waited) => {
-                let fitting = TIMED_RETURN.1 + returned * (waited + TIMED_RETURN.0).div_duration_f64(RETURN_MEMORY);
+                let fitting = TIMED_RETURN.1
+                    + returned * (waited + TIMED_RETURN.0).div_duration_f64(Duration::from_millis(RETURN_MEMORY_MS));
                 TIMED_RETURN_MAX.1.min(fitting.min(TIMED_RETURN_MAX.0 * sent) as usize)
             }
             None => RETURN_MAX.min(sent as usize),
@@ -193,33 +203,22 @@ impl Responder {
         }
         self.timed_at = now;
         let is_crossed = |&link: &LinkId| self.exchanged(now, link).iter().all(|&bytes| bytes > TIMED_RETURN.1);
-        let crossed = self.returned_lately.keys().copied().filter(is_crossed);
+        let crossed = self.exchanges.keys().copied().filter(is_crossed);
         let (answered_at, link) = crossed.filter_map(|link| Some((links.get(link)?.answered_at, link))).min()?;
         (now - answered_at >= TIMING_INTERVALS[0]).then_some(link)
     }
 
     /// The bytes that a peer has lately been sent for its pulls, and has sent for the node's.
     fn exchanged(&self, now: Instant, link: LinkId) -> [f64; 2] {
-        [&self.served_lately, &self.returned_lately].map(|all| all.get(&link).map_or(0.0, |it| it.count(now)))
-    }
-
-    /// An empty answer, for at most `limit` transactions.
-    fn begin(&self, now: Instant, link: LinkId, limit: usize) -> Answer {
-        let earned = self
-            .served
-            .get(&link)
-            .filter(|_| !self.spreading.is_drained(now))
-            .map_or(0, |served| 2 * served.count(now) as usize);
-        let bytes_max = limit * BYTES_PER_TRANSACTION + earned;
-        Answer { entries: Vec::new(), limit, bytes: 0, bytes_max, leaves_out_in_flight: false }
+        self.exchanges.get(&link).map_or([0.0; 2], |it| [it.served_lately.count(now), it.returned_lately.count(now)])
     }
 
     /// An answer of so many bytes is on its way, over a path with this round trip.
     pub fn answered(&mut self, now: Instant, link: LinkId, round_trip: Duration, bytes: usize) {
-        let served = self.served.entry(link).or_default();
+        let Exchange { served, served_lately, .. } = self.exchanges.entry(link).or_default();
         served.memory = WINDOW_MEMORY + 2 * round_trip;
         served.add(now, bytes);
-        self.served_lately.entry(link).or_insert(Rate::new(RETURN_MEMORY)).add(now, bytes);
+        served_lately.add(now, bytes);
     }
 
     /// Adds to an answer what a pull's sender lacks in one slice, until that is full.
@@ -240,10 +239,7 @@ impl Responder {
         let is_mending = answer.leaves_out_in_flight && matches!(held.description, Description::Sketch(_));
         let in_flight = if is_mending { holdings.arrivals.positions(held.slice) } else { Vec::new() };
         let room = answer.limit - answer.entries.len() + in_flight.len();
-        let lacking = match lacking(holdings, &pull.salt, held, room + 1) {
-            Ok(lacking) => lacking,
-            Err(Unreadable) => return Outcome::Refused,
-        };
+        let Ok(lacking) = lacking(holdings, &pull.salt, held, room + 1) else { return Outcome::Refused };
         context.count(Event::SketchReceived, usize::from(matches!(held.description, Description::Sketch(_))));
         let Some(mut lacking) = lacking else {
             context.count(Event::DecodeFailed, 1);

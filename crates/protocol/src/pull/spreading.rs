@@ -36,7 +36,7 @@ const LARGE_FROM: usize = 32 * TRANSACTION_BYTES;
 /// It stays so for this long after the last sign.
 const DRAINED_FOR: Duration = Duration::from_secs(2);
 /// On a very thin line, what has been served takes this long to leave.
-const SERVED_MEMORY: Duration = Duration::from_secs(10);
+const SERVED_MEMORY_MS: u64 = 10000;
 /// One answer to each peer then comes to what leaves in a round trip and this time, but has at least so many bytes.
 const QUEUE: Duration = Duration::from_millis(200);
 const ANSWER_SIZE_MIN: usize = 2048;
@@ -47,6 +47,7 @@ const FIRST_COPIES_PER_REPEAT: usize = 4;
 /// First copies have run out if none has been pulled for so long. A share of them would then be nothing.
 const RUN_OUT_AFTER: Duration = Duration::from_secs(1);
 
+#[derive(Default)]
 pub(crate) struct Spreading {
     /// When each slice was last sent, and to whom.
     sent: BTreeMap<Slice, (Instant, LinkId)>,
@@ -58,7 +59,7 @@ pub(crate) struct Spreading {
     first_copy_at: Instant,
     /// The transactions that have been sent: just now, and lately.
     served: Rate,
-    served_lately: Rate,
+    served_lately: Rate<SERVED_MEMORY_MS>,
     congested_until: Instant,
     drained_until: Instant,
     sparing_until: Instant,
@@ -73,27 +74,6 @@ struct Taker {
     pulled_at: Instant,
     /// It may insist again once the first copies have come to so many bytes.
     may_insist_from: usize,
-}
-
-impl Default for Spreading {
-    fn default() -> Self {
-        let (sent, takers, first_copies, served, congested_until, drained_until, sparing_until) = Default::default();
-        let served_lately = Rate::new(SERVED_MEMORY);
-        Self {
-            sent,
-            repeatable_at: BTreeMap::new(),
-            takers,
-            first_copies,
-            served,
-            served_lately,
-            first_copy_at: Instant::default(),
-            congested_until,
-            drained_until,
-            sparing_until,
-            is_overloaded: false,
-            is_line_in_use: false,
-        }
-    }
 }
 
 impl Spreading {

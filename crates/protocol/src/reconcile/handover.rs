@@ -19,7 +19,7 @@ use tidewire_transaction::Slice;
 use super::View;
 use crate::context::Context;
 use crate::links::Links;
-use crate::types::range::{BUCKET, intersection};
+use crate::types::range::{BUCKET, intersection, without};
 use crate::wire::HandoverStep;
 use crate::{HandoverProgress, Instant, LinkId, Message, Pool, SliceRange};
 
@@ -116,9 +116,7 @@ impl Handover {
             return false;
         };
         let Successor::Lacking { ranges, .. } = successor else { return false };
-        let starts = [Slice(0)].into_iter().chain(held.iter().map(|it| it.end));
-        let ends = held.iter().map(|it| it.start).chain([SliceRange::END_MAX]);
-        *ranges = intersection(ranges, &Vec::from_iter(starts.zip(ends).map(|(start, end)| SliceRange { start, end })));
+        *ranges = without(ranges, held);
         ranges.is_empty() && (*successor = Successor::Confirmed, true).1
     }
 

@@ -36,11 +36,12 @@ const PUT_OFF_MAX: Duration = Duration::from_secs(15);
 pub(super) struct Pacing {
     /// When the last pass began, or the peer last agreed in everything.
     began_at: Instant,
-    is_round_short: bool,
+    /// The next pass is to follow soon.
+    pub is_round_short: bool,
     follows_at: Instant,
     offered: (Option<Slice>, Instant),
     full_since: Option<Instant>,
-    lies: u32,
+    pub lies: u32,
     yields_until: Instant,
     refused_until: Instant,
     refusal_pause: Duration,
@@ -71,11 +72,6 @@ impl Pacing {
         (self.began_at, self.is_round_short, self.owed) = (self.began_at.max(at), false, (0, at));
     }
 
-    /// The next is to follow soon if this one `has_put_off` some part.
-    pub fn come_back_soon(&mut self, has_put_off: bool) {
-        self.is_round_short |= has_put_off;
-    }
-
     /// Whether a probe that nothing waits for may be followed up. What the last one showed takes a while to come.
     pub fn may_follow_probe(&mut self, now: Instant) -> bool {
         now >= self.follows_at && (self.follows_at = now + SHORT_ROUND, true).1
@@ -101,14 +97,6 @@ impl Pacing {
 
     pub fn lied(&mut self) {
         self.lies = (self.lies + 1).min(LIES_MAX);
-    }
-
-    pub fn forget_lies(&mut self) {
-        self.lies = 0;
-    }
-
-    pub fn has_lied(&self) -> bool {
-        self.lies > 0
     }
 
     /// So many parts of an answer could be read.

@@ -36,7 +36,7 @@ impl<P: Pool> Relay<P> {
                 return Ok(());
             }
             if self.denial.is_prompt_for_a_read(now, (link, peer), *wave) {
-                self.repair.checks.was_prompt(link);
+                self.repair.checks.barrier.was_prompt(link);
             }
         }
         self.with_denial(|denial, node, uploads| denial.receive(node, uploads, link, inquiry))
@@ -48,7 +48,7 @@ impl<P: Pool> Relay<P> {
         bodies: Vec<Transaction>,
         is_last: bool,
     ) -> Result<(), Violation> {
-        let ready = self.with_denial(|denial, node, _| denial.fetched(node, link, bodies, is_last))?;
+        let ready = self.with_denial(|denial, node, _| denial.fetcher.received(node, link, bodies, is_last))?;
         let taken = self.take(link, Reason::Fetched { is_last }, &ready, None);
         self.spread_admissions();
         self.context.count(Event::Repaired, taken?);

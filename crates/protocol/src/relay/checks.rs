@@ -21,16 +21,14 @@ impl<P: Pool> Relay<P> {
 
     /// A range is compared once peers have said that they are sure of it.
     pub(super) fn pass_on_reads(&mut self) {
-        let vouched = self.denial.take_vouched();
+        let vouched = std::mem::take(&mut self.denial.vouched);
         if !vouched.is_empty() {
             let parties =
                 &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
             self.repair.with_checks(parties, |checks, node| checks.begin(node, vouched));
         }
-        self.repair
-            .checks
-            .take_awaited()
-            .into_iter()
-            .for_each(|(link, id)| self.denial.fetch(self.context.now, link, id));
+        for (link, id) in self.repair.checks.awaited.drain(..) {
+            self.denial.fetcher.want_named(self.context.now, link, id);
+        }
     }
 }

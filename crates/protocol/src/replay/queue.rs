@@ -24,16 +24,18 @@ const WAITING_MAX: usize = 16 << 20;
 const TAGS_MAX: usize = 1 << 20;
 
 pub(super) struct Queue {
-    salt: Salt,
+    /// For the tags of all lists.
+    pub salt: Salt,
     hasher: SeedableRandomState,
     known: BTreeMap<Slice, Known>,
     tags: usize,
     gets: VecDeque<Get>,
     /// The number of the first of those. Numbers are never used again.
     first: u64,
-    asked: usize,
+    /// How many are asked for, and not yet handed on.
+    pub asked: usize,
     waiting: usize,
-    is_broken: bool,
+    pub is_broken: bool,
 }
 
 /// What is held or asked for in one slice.
@@ -58,11 +60,6 @@ impl Queue {
         let (salt, hasher) = (context.new_salt(), context.new_hasher());
         let (known, tags, gets, asked, waiting, is_broken) = Default::default();
         Self { salt, hasher, known, tags, gets, first, asked, waiting, is_broken }
-    }
-
-    /// For the tags of all lists.
-    pub fn salt(&self) -> Salt {
-        self.salt
     }
 
     // Asking.
@@ -193,15 +190,6 @@ impl Queue {
     /// Whether all gets before this number have been handed on, and none has fallen short.
     pub fn has_passed(&self, number: u64) -> bool {
         !self.is_broken && number <= self.first
-    }
-
-    pub fn is_broken(&self) -> bool {
-        self.is_broken
-    }
-
-    /// How many are asked for, and not yet handed on.
-    pub fn asked(&self) -> usize {
-        self.asked
     }
 
     pub fn is_asked_in(&self, slice: Slice) -> bool {

@@ -94,7 +94,7 @@ impl World {
                 let pool = &mut self.bench.holdings.pool;
                 assert_eq!(pool.contains(body.id()), Ok(false), "it was asked for twice");
                 let has_parents = body.parents().all(|it| pool.contains(&it) == Ok(true));
-                assert!(has_parents || self.queue.is_broken(), "a child came first");
+                assert!(has_parents || self.queue.is_broken, "a child came first");
                 if has_parents {
                     self.bench.holdings.admit(&body, START_MS);
                     self.peers.iter_mut().filter(|it| it.link == link).for_each(|it| it.supplier.note_fate(1, 0));
@@ -167,7 +167,7 @@ fn only_a_starved_replay_holds_back_a_follower_that_is_ahead() {
         let (mut bench, own) = (Bench::new(1), slice_before(1000));
         let (now, mut replay) = (bench.now(), Replayer::new(bench.now()));
         let last = Some(bench.holdings.admit(&transaction(own, 0), START_MS));
-        replay.begin(&mut bench.context);
+        replay.queue = Some(Queue::new(&mut bench.context, 0));
         replay.note_fate(now, ALICE, &Fate { admitted: 4000, last, ..Fate::default() });
         replay.border = slice_before(80);
         let around = Surroundings {

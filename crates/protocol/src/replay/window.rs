@@ -19,7 +19,7 @@ pub(super) const WIDE: (Duration, usize) = (Duration::from_secs(1), 1 << 20);
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(1500);
 
 pub(super) struct Window {
-    bytes: usize,
+    pub bytes: usize,
     /// Every get so far has come in time.
     is_opening: bool,
     /// The quickest answer so far. The first came before the replay could make any queue.
@@ -57,10 +57,6 @@ impl Window {
         let fitting = (delivered as f64 * factor) as usize;
         self.is_opening &= took <= target;
         self.bytes = if took <= target { fitting.max(self.bytes) } else { fitting.max(self.bytes / 2) + STEP }.min(MAX);
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.bytes
     }
 }
 

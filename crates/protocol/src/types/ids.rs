@@ -1,7 +1,7 @@
 //! The names of links, clients' requests, nodes and arrivals.
 
 /// The driver's name for a link. It is never used for another, and is below 2^63.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
 impl LinkId {

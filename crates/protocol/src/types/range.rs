@@ -62,6 +62,11 @@ impl SliceRange {
         Self { start: self.start.max(other.start), end: self.end.min(other.end) }
     }
 
+    /// The least range that has both.
+    pub(crate) fn spanning(self, other: Self) -> Self {
+        Self { start: self.start.min(other.start), end: self.end.max(other.end) }
+    }
+
     /// What lies before it, and what after.
     pub(crate) fn complement(&self) -> [Self; 2] {
         [Self { start: Slice(0), end: self.start }, Self { start: self.end, end: Self::END_MAX }]
@@ -101,11 +106,7 @@ pub(crate) fn live_at(now_ms: u64) -> SliceRange {
 
 /// The least range that has all of these.
 pub(crate) fn hull(ranges: impl IntoIterator<Item = SliceRange>) -> Option<SliceRange> {
-    let join = |one: SliceRange, other: SliceRange| SliceRange {
-        start: one.start.min(other.start),
-        end: one.end.max(other.end),
-    };
-    ranges.into_iter().filter(|range| range.width() > 0).reduce(join)
+    ranges.into_iter().filter(|range| range.width() > 0).reduce(SliceRange::spanning)
 }
 
 /// Puts ranges in order, and joins those that meet.

@@ -10,7 +10,7 @@ pub struct Instant {
 }
 
 /// Both clocks, read together.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Now {
     /// The steady clock.
     pub instant: Instant,

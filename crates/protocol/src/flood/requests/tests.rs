@@ -36,7 +36,14 @@ impl Node {
     /// Returns what each new request asks for.
     fn ask_if(&mut self, link: LinkId, is_wanted: impl Fn(Slice) -> bool) -> Vec<Vec<Transaction>> {
         let Bench { context, links, .. } = &mut self.bench;
-        self.requests.advance(context, &mut self.seen, (link, links.get_mut(link).unwrap()), WINDOW_FLOOR, is_wanted);
+        self.requests.advance(
+            context,
+            &mut self.seen,
+            (link, links.get_mut(link).unwrap()),
+            WINDOW_FLOOR,
+            None,
+            is_wanted,
+        );
         let asked = |(_, message)| {
             let Message::Request { announcement, selection } = message else { panic!("{message:?}") };
             selection.apply(self.announced[&link][usize::from(announcement)].iter().cloned()).collect()

@@ -23,7 +23,7 @@ use crate::{Instant, LinkId};
 const MARK_INTERVAL: Duration = Duration::from_millis(250);
 const MARKS_MAX: usize = 32_768;
 /// Over how long rates and waits are averaged.
-const MEMORY: Duration = Duration::from_secs(2);
+const MEMORY_MS: u64 = 2000;
 /// A lull between pulls is shorter than this, and does not show that a peer can take less.
 const PEAK_MEMORY: Duration = Duration::from_secs(30);
 /// In seconds. At a peer that keeps up, the wait is below the first. From the second on, the promise is broken.
@@ -57,11 +57,12 @@ const PAUSE_MAX: Duration = Duration::from_secs(20);
 /// A peer that lacks more pulls again within this time.
 const PULLS_WITHIN: Duration = Duration::from_secs(5);
 
+#[derive(Default)]
 pub(in crate::flood) struct Pacer {
     /// Some submissions' positions in the pool, in order, each with the `total` bytes that had been accepted before it, and its time.
     marks: VecDeque<(u64, u64, Instant)>,
     total: u64,
-    accepted: Rate,
+    accepted: Rate<MEMORY_MS>,
     takers: BTreeMap<LinkId, Taker>,
     /// The bytes that clients may still submit, if they are paced. They can save those of one second.
     balance: Option<f64>,
@@ -69,14 +70,15 @@ pub(in crate::flood) struct Pacer {
 }
 
 /// A peer or a circuit that is sent transactions.
+#[derive(Default)]
 struct Taker {
-    sent: Rate,
+    sent: Rate<MEMORY_MS>,
     /// The most bytes a second that it has lately been sent.
     peak: f64,
     /// The bytes that it has pulled. The same weighted by the bytes that had been accepted after them, and by their age in ms.
-    pulled: Rate,
-    owed: Rate,
-    aged: Rate,
+    pulled: Rate<MEMORY_MS>,
+    owed: Rate<MEMORY_MS>,
+    aged: Rate<MEMORY_MS>,
     pulled_at: Option<Instant>,
     /// The latest spell in which it has pulled late submissions.
     late: Range<Instant>,
@@ -109,13 +111,6 @@ struct Limit {
     used_at: Instant,
 }
 
-impl Default for Pacer {
-    fn default() -> Self {
-        let (marks, total, takers, balance, paid_at) = Default::default();
-        Self { marks, total, accepted: Rate::new(MEMORY), takers, balance, paid_at }
-    }
-}
-
 impl Pacer {
     pub fn accepted(&mut self, now: Instant, entry: &Entry) {
         if self.marks.back().is_none_or(|&(last, _, at)| entry.position > last && now - at >= MARK_INTERVAL) {
@@ -128,7 +123,7 @@ impl Pacer {
     }
 
     pub fn served(&mut self, now: Instant, link: LinkId, served: &Served) {
-        let taker = self.takers.entry(link).or_insert_with(Taker::new);
+        let taker = self.takers.entry(link).or_default();
         taker.sent.add(now, served.bytes);
         let Some(oldest) = served.pulled_from else { return };
         let next_own = self.marks.get(self.marks.partition_point(|&(position, ..)| position < oldest));
@@ -216,25 +211,6 @@ impl Pacer {
 }
 
 impl Taker {
-    fn new() -> Self {
-        let [sent, pulled, owed, aged] = [Rate::new(MEMORY); 4];
-        Self {
-            sent,
-            peak: 0.0,
-            depends_until: Instant::default(),
-            pulled,
-            owed,
-            aged,
-            pulled_at: None,
-            late: Range::default(),
-            capped_until: Instant::default(),
-            is_losing: false,
-            judged_at: None,
-            lost_for: Duration::ZERO,
-            limit: None,
-        }
-    }
-
     fn tick(&mut self, now: Instant, is_limit_reached: bool, clear_for: Duration) {
         // It takes the flood again. Its pace was its part of a full line, which may have been a hundredth of what it can take.
         if self.pulled_at.is_none_or(|at| now - at > STEP_LIFE) {

@@ -43,7 +43,7 @@ const LINE_MAX: f64 = 1e10;
 #[derive(Default)]
 pub(in crate::flood) struct Ration {
     /// The bytes that have lately been pulled late, the spell in which those have counted, and when a witness last pulled some.
-    pulled: Rate,
+    pulled: Rate<{ STEP_LIFE.as_millis() as u64 }>,
     spell: Option<Range<Instant>>,
     witness_pulled_at: Instant,
     /// When some were last pulled late, and within what time a peer that lacks more asks for it.
@@ -100,7 +100,6 @@ impl Ration {
         let elapsed = (now - std::mem::replace(&mut self.paid_at, now)).as_secs_f64().min(1.0);
         self.usual.tick(now, line.accepted, window_age.is_none() && line.full.is_none());
         self.copies = (line.leaving / (1.0 + line.first_copies)).clamp(1.0, COPIES_MAX);
-        self.pulled.memory = STEP_LIFE;
         self.pulled.add(now, if self.is_pull_capped { (self.line * elapsed) as usize } else { 0 });
         let pulled = self.pulled.per_second(now);
         self.waited_at = if line.is_clear { self.waited_at } else { now };

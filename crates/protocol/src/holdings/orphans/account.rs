@@ -78,9 +78,9 @@ impl Account {
     }
 }
 
-/// How many bodies and stubs each slice has.
+/// A count for each slice that has any.
 #[derive(Default)]
-pub(super) struct Tally(BTreeMap<Slice, u64>);
+pub(crate) struct Tally(BTreeMap<Slice, u64>);
 
 impl Tally {
     pub fn add(&mut self, slice: Slice) {
@@ -94,12 +94,16 @@ impl Tally {
         }
     }
 
+    pub fn contains(&self, slice: Slice) -> bool {
+        self.0.contains_key(&slice)
+    }
+
     pub fn first(&self) -> Option<Slice> {
         self.0.keys().next().copied()
     }
 
-    pub fn newest_first(&self) -> impl Iterator<Item = Slice> {
-        self.0.keys().rev().copied()
+    pub fn slices(&self) -> impl DoubleEndedIterator<Item = Slice> {
+        self.0.keys().copied()
     }
 
     pub fn count(&self, range: SliceRange) -> u64 {

@@ -3,17 +3,16 @@
 //! A stub counts in what the node tells its peers that it has, so the body is not sent again while it could only be
 //! dropped again. It goes when that parent comes or expires, and its sender is then asked for the body again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use tidewire_transaction::TransactionId;
 
-use crate::holdings::waiting::{filed_under, parents_in};
+use crate::holdings::waiting::Awaited;
 use crate::{Instant, LinkId, SliceRange};
 
 #[derive(Default)]
 pub(super) struct Stubs {
     children: BTreeMap<TransactionId, Stub>,
-    /// Pairs of a parent and a child.
-    awaited: BTreeSet<(TransactionId, TransactionId)>,
+    pub awaited: Awaited,
 }
 
 #[derive(Clone, Copy)]
@@ -30,24 +29,12 @@ impl Stubs {
     }
 
     pub fn add(&mut self, id: TransactionId, stub: Stub) {
-        self.awaited.insert((stub.awaited, id));
+        self.awaited.0.insert((stub.awaited, id));
         self.children.insert(id, stub);
     }
 
     pub fn remove(&mut self, id: &TransactionId) -> Option<Stub> {
-        self.children.remove(id).inspect(|stub| _ = self.awaited.remove(&(stub.awaited, *id)))
-    }
-
-    pub fn children_of(&self, parent: &TransactionId) -> impl Iterator<Item = TransactionId> {
-        filed_under(&self.awaited, *parent)
-    }
-
-    pub fn awaited_in(&self, range: SliceRange) -> impl Iterator<Item = TransactionId> {
-        parents_in(&self.awaited, range)
-    }
-
-    pub fn oldest_awaited(&self) -> Option<TransactionId> {
-        self.awaited.first().map(|&(parent, _)| parent)
+        self.children.remove(id).inspect(|stub| _ = self.awaited.0.remove(&(stub.awaited, *id)))
     }
 
     /// Those that are picked, by stamp.

@@ -95,6 +95,7 @@ struct Extension {
 }
 
 /// What is kept for one link.
+#[derive(Default)]
 struct Route {
     /// Keys the hash of a [path](super::ways).
     secret: [u8; 16],
@@ -143,20 +144,7 @@ impl Routing {
     fn route(&mut self, context: &mut Context, link: LinkId) -> &mut Route {
         self.routes.entry(link).or_insert_with(|| {
             let opens = TokenBucket::full(4.0 * OPENS_PER_SECOND, OPENS_PER_SECOND, context.now);
-            let (turns, distance, told_distance, was_short, stopped_after, longest, was_guided) = Default::default();
-            let (secret, is_new) = (context.random.random(), true);
-            Route {
-                secret,
-                opens,
-                turns,
-                distance,
-                told_distance,
-                is_new,
-                was_short,
-                stopped_after,
-                longest,
-                was_guided,
-            }
+            Route { secret: context.random.random(), opens, is_new: true, ..Route::default() }
         })
     }
 }

@@ -12,14 +12,14 @@
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
+use super::Pulls;
 use super::source::Source;
-use super::{Pulls, queued};
 use crate::links::Peer;
 use crate::measure::Rate;
 use crate::{Instant, LinkId};
 
 /// Peers may owe what pulls have brought in about this time, and at least so many bytes.
-const OWED_FOR: Duration = Duration::from_secs(2);
+const OWED_FOR_MS: u64 = 2000;
 const OWED_BYTES_MIN: f64 = (128 << 10) as f64;
 /// An answer that has queued for so long is slow. Its peer may have to rest for so many times as long.
 const SLOW_FROM: Duration = Duration::from_millis(500);
@@ -29,7 +29,7 @@ const PATIENCE_FACTOR: u32 = 4;
 const QUEUED_MAX: Duration = Duration::from_secs(30);
 
 /// The bytes that pulls have lately brought.
-pub(super) struct Downlink(Rate);
+pub(super) type Downlink = Rate<OWED_FOR_MS>;
 
 /// A peer's last answer to a pull.
 #[derive(Default)]
@@ -41,17 +41,11 @@ pub(super) struct LastAnswer {
     queued: Duration,
 }
 
-impl Default for Downlink {
-    fn default() -> Self {
-        Self(Rate::new(OWED_FOR))
-    }
-}
-
 impl LastAnswer {
     pub fn new(now: Instant, peer: &Peer, asked_at: Instant, (count, bytes): (usize, usize)) -> Self {
         // A thin line keeps bringing something. One that was cut for a moment says nothing of the next answer.
         let silence = peer.last_silence.end.max(asked_at) - peer.last_silence.start.max(asked_at);
-        let queued = queued(peer, (now - asked_at).saturating_sub(silence));
+        let queued = peer.round_trip().queued((now - asked_at).saturating_sub(silence));
         let queued = if queued >= SLOW_FROM { queued } else { Duration::ZERO };
         Self { count, bytes, at: now, queued: queued.min(QUEUED_MAX) }
     }
@@ -64,7 +58,7 @@ impl LastAnswer {
 impl Pulls {
     /// The bodies that have just been [received](Self::received) have so many bytes.
     pub fn weigh(&mut self, now: Instant, link: LinkId, bytes: usize) {
-        self.downlink.0.add(now, bytes);
+        self.downlink.add(now, bytes);
         if let Some(open) = self.sources.get_mut(&link).and_then(|source| source.open.front_mut()) {
             open.bytes += bytes;
         }
@@ -96,6 +90,6 @@ impl Pulls {
     pub fn is_resting(&self, now: Instant, link: LinkId) -> bool {
         let owed = || self.sources.values().map(|source| source.open.len() * source.last_answer.bytes).sum::<usize>();
         self.sources.get(&link).is_some_and(|source| now < source.last_answer.rests_until())
-            && owed() as f64 > self.downlink.0.count(now).max(OWED_BYTES_MIN)
+            && owed() as f64 > self.downlink.count(now).max(OWED_BYTES_MIN)
     }
 }

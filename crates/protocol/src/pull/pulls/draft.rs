@@ -11,6 +11,7 @@ use crate::wire::{Held, MESSAGE_SIZE_MAX, Pull};
 /// backlog that is spread thin, since only what comes earns any.
 const SLACK: usize = 2;
 
+#[derive(Default)]
 pub(super) struct Draft {
     pub salt: Salt,
     /// How many transactions its slices are expected to bring.
@@ -27,17 +28,7 @@ pub(super) struct Draft {
 
 impl Draft {
     pub fn new(salt: Salt) -> Self {
-        Self {
-            salt,
-            expected: 0,
-            spare: 0,
-            has_stuffed: false,
-            worthwhile: 0,
-            insists: false,
-            least: 0,
-            bytes: 0,
-            slices: Vec::new(),
-        }
+        Self { salt, ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {

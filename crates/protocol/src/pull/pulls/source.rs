@@ -36,6 +36,7 @@ const THIN_BELOW: u64 = 8;
 /// How many pulls in a row may pass over history that has waited.
 const URGENT_PULLS_MAX: u8 = 7;
 
+#[derive(Default)]
 pub(super) struct Source {
     pub claims: BTreeMap<Slice, Claim>,
     pub open: VecDeque<Open>,
@@ -60,6 +61,7 @@ pub(super) struct Source {
 }
 
 /// A pull that has not ended.
+#[derive(Default)]
 pub(super) struct Open {
     pub asked_at: Instant,
     pub claims: Vec<(Slice, Claim)>,
@@ -77,6 +79,10 @@ pub(super) struct Open {
 }
 
 impl Open {
+    pub fn claim(&self, slice: Slice) -> Option<&Claim> {
+        self.claims.binary_search_by_key(&slice, |it| it.0).ok().map(|at| &self.claims[at].1)
+    }
+
     pub fn received(&self) -> usize {
         self.limit - self.unanswered
     }
@@ -86,21 +92,7 @@ impl Source {
     pub fn new(now: Instant) -> Self {
         let speculation = TokenBucket::full(2.0 * SPECULATION_BYTES_PER_SECOND, SPECULATION_BYTES_PER_SECOND, now);
         let scrutiny = TokenBucket::full(3.0 * SCRUTINY_BYTES_PER_SECOND, SCRUTINY_BYTES_PER_SECOND, now);
-        let (claims, open, failed_at, was_prompt, last_answer) = Default::default();
-        Self {
-            claims,
-            open,
-            searched: BTreeSet::new(),
-            speculation,
-            scrutiny,
-            failed_at,
-            was_prompt,
-            was_insisted_with: false,
-            urgent_pulls: 0,
-            last_answer,
-            tardiness: Tardiness::default(),
-            overestimate: 1,
-        }
+        Self { speculation, scrutiny, overestimate: 1, ..Self::default() }
     }
 
     /// If the peer's orphans get nowhere, drops the claims that would only bring again what has been forgotten of those.
@@ -130,7 +122,7 @@ impl Source {
         is_busy: impl Fn(Slice) -> bool,
     ) -> Vec<Slice> {
         let (mut overdue, mut free) = (Vec::new(), Vec::new());
-        let is_own = |slice| self.open.iter().flat_map(|open| &open.claims).any(|(open, _)| *open == slice);
+        let is_own = |slice| self.open.iter().any(|open| open.claim(slice).is_some());
         for (&slice, claim) in self.claims.iter().filter(|&(&slice, claim)| is_wanted(slice, claim)) {
             match claim.ripe_at <= context.now && (claim.is_known || !live.contains(slice)) {
                 true if !is_busy(slice) => free.push(slice),
@@ -162,7 +154,7 @@ impl Source {
         holdings: &mut Holdings<impl Pool>,
         (link, peer): (LinkId, &Peer),
         candidates: Vec<Slice>,
-        (mut room, terms): (usize, &Terms<impl Fn(Slice) -> bool>),
+        (mut room, terms): (usize, &Terms),
     ) -> Option<(Pull, Open)> {
         let (now, overestimate, mut is_promising) = (context.now, self.overestimate, false);
         let mut draft = Some(&candidates).filter(|it| !it.is_empty()).map(|_| Draft::new(context.new_salt()))?;
@@ -190,7 +182,7 @@ impl Source {
             let is_speculative = matches!(prospect, Prospect::Speculative { .. });
             let is_optional = is_speculative && !claim.is_owed;
             if prospect == Prospect::Nothing
-                || is_optional && !self.may_speculate(context, holdings, (slice, &claim), terms)
+                || is_optional && !self.may_speculate(context, &claim, holdings.pool.count(slice), terms)
             {
                 continue;
             }
@@ -248,12 +240,11 @@ impl Source {
             unanswered: limit,
             limit,
             expected,
-            bytes: 0,
             is_promising,
-            has_delivered: false,
             has_earned: peer.repair.earned(now) > 0,
             is_holding: true,
             keeps_flood_out_until,
+            ..Open::default()
         };
         Some((pull, open))
     }
@@ -263,20 +254,14 @@ impl Source {
     pub fn learn(&mut self, open: &Open, outcomes: &[Outcome]) {
         if outcomes.contains(&Outcome::Truncated) {
             self.overestimate = self.overestimate.div_ceil(2);
-        } else if let Some(factor) = open.expected.checked_div(open.limit - open.unanswered) {
+        } else if let Some(factor) = open.expected.checked_div(open.received()) {
             self.overestimate =
                 factor.clamp(self.overestimate.div_ceil(2), 2 * self.overestimate).min(OVERESTIMATE_MAX);
         }
     }
 
-    /// Whether to pull a slice from a peer that has no more.
-    fn may_speculate(
-        &mut self,
-        context: &mut Context,
-        holdings: &mut Holdings<impl Pool>,
-        (slice, claim): (Slice, &Claim),
-        terms: &Terms<impl Fn(Slice) -> bool>,
-    ) -> bool {
+    /// Whether to pull a slice, in which the node has so many, from a peer that has no more.
+    fn may_speculate(&mut self, context: &mut Context, claim: &Claim, held: u64, terms: &Terms) -> bool {
         // While the flood is still filling a slice, every two nodes differ in it. The next probe will tell, if there is one.
         let is_premature = claim.is_newest && claim.theirs.is_in_flight;
         // Where clocks differ, each comparison with each peer shows a second of those.
@@ -284,8 +269,7 @@ impl Source {
         if terms.is_struggling || is_stale || is_premature && !terms.is_last_look {
             return false;
         }
-        self.speculation.level(context.now) > 0.0
-            && claim.is_worth_a_look(holdings.pool.count(slice), &mut context.random)
+        self.speculation.level(context.now) > 0.0 && claim.is_worth_a_look(held, &mut context.random)
     }
 
     /// For how long a pull from this peer [keeps the flood out](super::Pulls::is_pulling) of its slices.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::{FLIGHT_TIME, HEDGE_AFTER, PROMPT_WITHIN, queued};
+use super::{FLIGHT_TIME, HEDGE_AFTER, PROMPT_WITHIN};
 use crate::Instant;
 use crate::links::Peer;
 
@@ -25,7 +25,7 @@ impl Tardiness {
     /// Something has come that was claimed and asked for at these times. Returns whether it is tardy.
     pub fn note(&mut self, now: Instant, peer: &Peer, claimed_at: Instant, asked_at: Instant) -> bool {
         self.queueing.take_if(|(_, last)| asked_at > *last + FLIGHT_TIME);
-        if !queued(peer, now - asked_at).is_zero() {
+        if !peer.round_trip().queued(now - asked_at).is_zero() {
             self.queueing = Some((self.queueing.map_or(asked_at, |(first, _)| first), now));
         }
         self.queueing.is_some_and(|(first, last)| last - first >= QUEUEING_MAX)

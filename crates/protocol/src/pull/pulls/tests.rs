@@ -41,7 +41,7 @@ impl Node {
             is_only_peer: false,
             pace: self.pace,
             live,
-            is_owed_in: |_| false,
+            is_owed_in: &|_| false,
         };
         let Bench { context, links, holdings } = &mut self.bench;
         self.pulls.advance(context, holdings, (link, links.get_mut(link).unwrap()), &terms);

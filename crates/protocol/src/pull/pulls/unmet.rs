@@ -42,11 +42,7 @@ impl Unmet {
         if let Some(slice) = unmet.map(|(&slice, _)| slice).max()
             && (peer.is_outbound() || peer.supplied_at() > Instant::default())
         {
-            self.note(slice);
+            (self.before, self.noticed_from) = (self.before.max(slice.next()), self.alive_from);
         }
-    }
-
-    fn note(&mut self, slice: Slice) {
-        (self.before, self.noticed_from) = (self.before.max(slice.next()), self.alive_from);
     }
 }
