@@ -80,11 +80,7 @@ impl Work {
         Self::sharing(SHARED_FOR_REHASHING_PER_SECOND, now)
     }
 
-    pub fn for_look_ups(now: Instant) -> Self {
-        Self::sharing(SHARED_FOR_LOOK_UPS_PER_SECOND, now)
-    }
-
-    fn sharing(per_second: f64, now: Instant) -> Self {
+    pub fn sharing(per_second: f64, now: Instant) -> Self {
         let shared = TokenBucket::full(SHARED_SECONDS * per_second, per_second, now);
         Self { shared, own: LinkMap::default(), discount: 1.0 }
     }

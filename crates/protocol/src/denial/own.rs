@@ -14,7 +14,7 @@ use crate::{Pool, SliceRange};
 const KEPT_MAX: usize = 1 << 16;
 
 #[derive(Default)]
-pub(super) struct Own {
+pub(crate) struct Own {
     /// Oldest first.
     all: VecDeque<(HalfId, Proof)>,
     /// The first so many of those. Most nodes never need it, so it grows only at a question.
@@ -24,7 +24,7 @@ pub(super) struct Own {
 
 /// The same for what the pool held at the start, or has got back by itself.
 #[derive(Default)]
-pub(super) struct Earlier {
+pub(crate) struct Earlier {
     own: Own,
     /// The stamps that have yet to be read. That is done only at a question.
     unread: Option<SliceRange>,
@@ -36,6 +36,7 @@ impl Earlier {
         Self { own: Own::default(), unread: Some(SliceRange { start: Slice(0), end }) }
     }
 
+    /// The pool may have got something back there.
     pub fn changed(&mut self, slice: Slice) {
         let SliceRange { start, end } = self.unread.unwrap_or(SliceRange::of_slice(slice));
         self.unread = Some(SliceRange { start: start.min(slice), end: end.max(slice.next()) });

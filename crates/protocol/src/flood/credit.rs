@@ -28,7 +28,7 @@ const SUSPENSIONS_COUNTED: u32 = 3;
 const HURRY_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Credit {
+pub(crate) struct Credit {
     links: LinkMap<Account>,
     /// A receipt waits that was asked for at once.
     pub is_urgent: bool,
@@ -45,7 +45,7 @@ pub(crate) enum Fate {
 
 /// A receipt that a peer is due.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Earned {
+pub(crate) struct Earned {
     pub receipt: Receipt,
     /// Each member is known to be in the pool, so a sync keeps it. Any other receipt is given twice in a row.
     pub is_admitted: bool,

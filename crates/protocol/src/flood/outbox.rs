@@ -27,7 +27,7 @@ const LOADED_FOR_MS: u64 = 4000;
 const PROMPT_PUSH: (f64, f64) = (8000.0, 0.25);
 
 /// Transactions that are passed on together, in the order of their admission. All links share one copy.
-pub(super) type Batch = Arc<[Item]>;
+pub(crate) type Batch = Arc<[Item]>;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Item {

@@ -36,7 +36,7 @@ const COLD_FROM: usize = 2048;
 
 /// A peer's bit in each record. Only the flood's neighbours have one.
 #[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Holder(u64);
+pub(crate) struct Holder(u64);
 
 /// Set beside the peers' bits where one of them may have the transaction and yet not have named it: it was pulled from
 /// that peer, or sent to it.
@@ -61,7 +61,7 @@ impl Holder {
     }
 }
 
-pub(super) struct Seen {
+pub(crate) struct Seen {
     pub naming: Naming,
     records: VecDeque<Record>,
     /// The index of the first record. The numbers wrap.
@@ -148,7 +148,7 @@ impl Seen {
         }
     }
 
-    /// From now on its short ID does not lead to its record, if it has one.
+    /// It could not be kept, and must not pass for held when it is announced again. So its short ID no longer leads to its record.
     pub fn disown(&mut self, id: &TransactionId) {
         let Some(SeenIndex(number)) = self.find_id(id) else { return };
         let ShortId { slice, tag } = self.naming.short_id(id);

@@ -31,7 +31,7 @@ const HELD_BACK_FOR: Duration = Duration::from_secs(SEEN_FOR.as_secs() / 2);
 const HELD_BACK_MAX: usize = 4096;
 
 #[derive(Default)]
-pub(super) struct Stream {
+pub(crate) struct Stream {
     /// The wall clock, as of the last tick.
     pub unix_ms: u64,
     held_back: VecDeque<(Instant, Item)>,
@@ -46,6 +46,7 @@ impl Stream {
         self.pending.push(item);
     }
 
+    /// The repair has brought something that is to be passed on only if the flood does too.
     pub fn hold_back(&mut self, now: Instant, item: Item) {
         if self.held_back.len() == HELD_BACK_MAX {
             self.held_back.pop_front();

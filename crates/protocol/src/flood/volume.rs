@@ -18,7 +18,7 @@ const RATE_PER_TAG: usize = 4000;
 const FIRST_HOP_BITS: u8 = 3;
 
 #[derive(Default)]
-pub(super) struct Volume {
+pub(crate) struct Volume {
     /// The bodies that come by the flood. Announcements would be free to forge.
     pub relayed: Rate<MEMORY_MS>,
     pub submitted: Rate<MEMORY_MS>,

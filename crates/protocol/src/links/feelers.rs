@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use super::LastDial;
+use crate::Instant;
 use crate::context::Context;
-use crate::{Address, Instant, Output};
 
 /// A feeler brings 200 to 400 bytes, so this costs a quarter as much as one idle link.
 const PAUSE_AT_REST: Duration = Duration::from_secs(120);
@@ -17,8 +18,7 @@ const PAUSE_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Feelers {
-    /// The feeler whose dial is under way.
-    dialling: Option<Address>,
+    pub dial: LastDial,
     /// When the next is due: if the node is short of addresses, and if it is not.
     due_at: Option<(Instant, Instant)>,
     fruitless: u32,
@@ -33,21 +33,7 @@ impl Feelers {
             self.due_at = Some((context.after_about(pause), context.after_about(PAUSE_AT_REST)));
             self.fruitless = self.fruitless.saturating_add(1);
         }
-        is_due == Some(true) && self.dialling.is_none()
-    }
-
-    pub fn begin(&mut self, context: &mut Context, address: Address) {
-        self.dialling = Some(address.clone());
-        context.output(Output::Dial(address));
-    }
-
-    pub fn is_dialling_at(&self, address: &Address) -> bool {
-        self.dialling.as_ref() == Some(address)
-    }
-
-    /// Whether the dial that has just succeeded or failed was a feeler's.
-    pub fn take(&mut self, address: &Address) -> bool {
-        self.dialling.take_if(|dialling| dialling == address).is_some()
+        is_due == Some(true) && !self.dial.is_under_way
     }
 
     pub fn heard_news(&mut self, now: Instant) {

@@ -13,7 +13,7 @@ const TIMEOUT_BASE: Duration = Duration::from_millis(500);
 const STANDING_QUEUE_FROM: Duration = Duration::from_millis(50);
 
 /// After RFC 6298 and RFC 9002, but measured above TCP, so that it includes the queues at both ends.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct RoundTrip {
     smoothed: Duration,
     latest: Duration,
@@ -28,8 +28,8 @@ pub(crate) struct RoundTrip {
 
 impl RoundTrip {
     pub fn new(now: Instant, first: Duration) -> Self {
-        let (smoothed, common) = (first.min(SMOOTHED_MAX), Duration::ZERO);
-        Self { smoothed, latest: first, least: first, least_at: now, shortest: first, common, are_queues_common: false }
+        let smoothed = first.min(SMOOTHED_MAX);
+        Self { smoothed, latest: first, least: first, least_at: now, shortest: first, ..Self::default() }
     }
 
     pub fn sample(&mut self, now: Instant, took: Duration) {

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::{Slice, Transaction};
 
-use crate::context::{Context, Violation};
+use super::Parties;
+use crate::context::Violation;
 use crate::holdings::{Holdings, PULLED_LOSSES_MAX};
 use crate::wire::{Description, Held, Outcome, Page, Pull};
 use crate::{Event, Instant, Key, LinkId, Message, Pool, Salt};
@@ -40,13 +41,8 @@ struct Open {
 
 impl Mending {
     /// Asks a peer for these slices, each of which lacks so many.
-    pub fn pull(
-        &mut self,
-        context: &mut Context,
-        holdings: &mut Holdings<impl Pool>,
-        link: LinkId,
-        lost: &[(Slice, u64)],
-    ) {
+    pub fn pull(&mut self, parties: &mut Parties<impl Pool>, link: LinkId, lost: &[(Slice, u64)]) {
+        let Parties { context, holdings, .. } = parties;
         let (salt, mut slices, mut lacking) = (context.new_salt(), Vec::new(), BTreeMap::new());
         for &(slice, count) in lost {
             let Some(description) = describe(holdings, slice, &salt, self.pulls) else { continue };

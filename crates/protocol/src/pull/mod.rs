@@ -17,3 +17,14 @@ pub(crate) mod mending;
 pub(crate) mod pulls;
 pub(crate) mod responder;
 mod spreading;
+
+use crate::context::Context;
+use crate::holdings::Holdings;
+use crate::links::Links;
+
+/// What it takes to compare and to pull.
+pub(crate) struct Parties<'a, P> {
+    pub context: &'a mut Context,
+    pub links: &'a mut Links,
+    pub holdings: &'a mut Holdings<P>,
+}

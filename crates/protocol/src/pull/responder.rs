@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::{Entry, Slice, Transaction};
 
+use super::Parties;
 use super::claim::MEMBERS_PER_SYNDROME_MIN;
 use super::spreading::Spreading;
 use crate::context::budgets::Budgets;
@@ -14,7 +15,7 @@ use crate::context::work::price;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
 use crate::holdings::sketcher::Sketcher;
-use crate::links::{Links, Peer};
+use crate::links::Links;
 use crate::measure::Rate;
 use crate::uploads::{Purpose, Uploads};
 use crate::wire::{Description, Held, OFFERED_MAX, Outcome, Pull};
@@ -96,7 +97,7 @@ impl Responder {
     /// Answers a pull. Returns its bytes, the number of its transactions and one of those, unless it is empty.
     pub fn answer(
         &mut self,
-        (context, links, holdings): (&mut Context, &Links, &mut Holdings<impl Pool>),
+        Parties { context, links, holdings }: &mut Parties<impl Pool>,
         budgets: &mut Budgets,
         uploads: &mut Uploads,
         link: LinkId,
@@ -131,14 +132,9 @@ impl Responder {
 
     /// A peer that is pulling history would find what it has missed since it linked only at the end of that.
     /// So it is offered those slices in turn, up to the `newest`.
-    pub fn remind(
-        &mut self,
-        context: &mut Context,
-        holdings: &mut Holdings<impl Pool>,
-        (link, peer): (LinkId, &Peer),
-        pull: &Pull,
-        newest: Slice,
-    ) {
+    pub fn remind(&mut self, parties: &mut Parties<impl Pool>, link: LinkId, pull: &Pull, newest: Slice) {
+        let Parties { context, links, holdings } = parties;
+        let Some(peer) = links.get(link) else { return };
         let age = context.now - peer.link.seniority + RELINKED_WITHIN;
         let start = Slice(newest.0.saturating_sub(age.as_millis() as u64 / Slice::MS));
         let (at, next) = &mut self.exchanges.entry(link).or_default().reminded;

@@ -51,7 +51,6 @@ pub(crate) fn outline(
     query: Query,
     hash: u32,
 ) -> Result<Parts, Unreadable> {
-    holdings.require_settled(query.range)?;
     let ours = holdings.fingerprint_for_peer(query, salt)?;
     Ok(if ours.hash == hash { Parts::Same } else { Parts::Ranges(vec![ours]) })
 }

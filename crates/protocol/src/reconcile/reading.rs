@@ -123,31 +123,26 @@ impl Findings {
         answer: Parts,
     ) -> Result<Result<(), Unreadable>, Violation> {
         let is_wide = |count| !query.is_narrow() && count == query.parts().len();
-        let read = match answer {
-            Parts::Refused => Err(Unreadable),
-            Parts::Same => {
-                self.settle(query.range, (true, true));
-                Ok(())
-            }
-            _ if !pair.holdings.pool.is_settled(query.range) => Err(Unreadable),
+        let mut read = Ok(());
+        match answer {
+            Parts::Refused => read = Err(Unreadable),
+            Parts::Same => self.settle(query.range, (true, true)),
+            _ if !pair.holdings.pool.is_settled(query.range) => read = Err(Unreadable),
             Parts::Ranges(whole) if self.is_echo && whole.len() == 1 && pair.peer.features.has(Features::MARKS) => {
                 self.is_outline = true;
                 self.read_ranges(pair, query, [(query.range, (whole[0], Parity::default()))].into_iter());
-                Ok(())
             }
             Parts::Slices(slices) if query.is_narrow() && slices.len() as u64 == query.range.width() => {
-                query.range.slices().zip(slices).try_for_each(|(slice, theirs)| self.read_slice(pair, slice, theirs))
+                read = query.range.slices().zip(slices).try_for_each(|(slice, it)| self.read_slice(pair, slice, it));
             }
             Parts::Ranges(ranges) if is_wide(ranges.len()) => {
                 self.read_ranges(pair, query, query.parts().zip(ranges.into_iter().map(|it| (it, Parity::default()))));
-                Ok(())
             }
             Parts::Busy(ranges) if is_wide(ranges.len()) && query.method == Method::Sum => {
                 self.read_ranges(pair, query, query.parts().zip(ranges));
-                Ok(())
             }
             _ => return Err(UNFITTING),
-        };
+        }
         self.was_refused |= read.is_err();
         Ok(read)
     }

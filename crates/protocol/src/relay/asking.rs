@@ -30,7 +30,7 @@ impl<P: Pool> Relay<P> {
 
     pub(super) fn receive_inquiry(&mut self, link: LinkId, inquiry: Inquiry) -> Result<(), Violation> {
         if let (Inquiry::Reply { wave, remarks, .. }, Some(peer)) = (&inquiry, self.links.get(link)) {
-            let (now, hop) = (self.context.now, self.flood.first_hop_mut());
+            let (now, hop) = (self.context.now, &mut self.flood.first_hop);
             if let Some(held) = self.repeats.replied(now, (link, *wave), remarks, hop) {
                 self.holdings.pool.note_receipts(link, held.iter(), true);
                 return Ok(());

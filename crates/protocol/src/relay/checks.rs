@@ -12,7 +12,7 @@ const THIN_ROOM: usize = 256;
 impl<P: Pool> Relay<P> {
     pub(super) fn receive_check(&mut self, link: LinkId, check: Check) -> Result<(), Violation> {
         // A peer's turn is for a comparison, which may get out what only this node holds. Names get nothing out.
-        let is_limited = self.flood.first_hop().uplink.is_limited(self.context.now);
+        let is_limited = self.flood.first_hop.uplink.is_limited(self.context.now);
         let is_thin = !self.has_uplink_for(link) || is_limited && matches!(check, Check::Name(_));
         let room = self.context.room_for_checks().min(if is_thin { THIN_ROOM } else { usize::MAX });
         let parties = &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };

@@ -5,6 +5,7 @@ use tidewire_transaction::Transaction;
 use super::Relay;
 use crate::context::Violation;
 use crate::holdings::Asked;
+use crate::pull::Parties;
 use crate::wire::Reason;
 use crate::{Event, LinkId, Pool};
 
@@ -19,8 +20,9 @@ impl<P: Pool> Relay<P> {
         if free.is_empty() || self.context.room_for_checks() == 0 {
             return;
         }
-        if let Some((turn, lost)) = self.holdings.take_turn_to_pull_lost(now, free.len()) {
-            self.mending.pull(&mut self.context, &mut self.holdings, free[turn], &lost);
+        let parties = &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
+        if let Some((turn, lost)) = parties.holdings.take_turn_to_pull_lost(now, free.len()) {
+            self.mending.pull(parties, free[turn], &lost);
             self.holdings.take_work();
         }
     }

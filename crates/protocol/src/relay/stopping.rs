@@ -25,7 +25,7 @@ impl<P: Pool> Relay<P> {
 
     /// Call it after the last input, and then keep what is [saved](Self::saved). That then has all that peers have shown and not sent.
     pub fn end_run(&mut self) {
-        self.flood.unsettle_all();
+        self.flood.requests.unsettle_all();
         self.keep_unsettled();
         self.repair.readiness.record_last_gaps(self.context.now);
     }

@@ -38,12 +38,12 @@ impl<P: Pool> Relay<P> {
         let busy = intake::refusal(&self.clock, &self.holdings, Terms::Client)
             .or(overload.filter(|_| !self.shares.may_overdraw(now, size)));
         if transaction.parents().next().is_some() {
-            self.flood.first_hop_mut().child_submitted(now);
+            self.flood.first_hop.child_submitted(now);
         }
         let gate = &mut Gate { context: &mut self.context, clock: &mut self.clock, holdings: &mut self.holdings };
         let taken = self.intake.submit(gate, (ticket, Terms::Client), transaction, busy);
         match taken {
-            Taken::TurnedAway => self.flood.first_hop_mut().uplink.refused(now),
+            Taken::TurnedAway => self.flood.first_hop.uplink.refused(now),
             Taken::Admitted | Taken::Waiting => self.shares.accepted(now, size, overload.is_none()),
             Taken::Answered => {}
         }

@@ -1,12 +1,10 @@
 //! What passes between the [replay](crate::replay) and the pulls.
 
 use std::time::Duration;
-use tidewire_transaction::Slice;
 
 use super::{Parties, Repair};
-use crate::holdings::Holdings;
 use crate::replay::Surroundings;
-use crate::{Instant, LinkId, Pool};
+use crate::{Instant, Pool};
 
 /// A node that puts its backlog first may have a processor for 3 ms in 100, and a tick can take two of those.
 const TICK_INTERVAL_BESIDE_BACKLOG: Duration = Duration::from_millis(350);
@@ -18,7 +16,7 @@ const BATCH_DELAY: Duration = Duration::from_millis(100);
 impl Repair {
     /// Ticks that are due sooner are left out, to leave time for a backlog.
     pub fn tick_interval_min(&self, now: Instant) -> Duration {
-        match self.replay.pressure().is_starved(now) && self.readiness.is_behind() {
+        match self.replay.pressure.is_starved(now) && self.readiness.is_behind() {
             _ if self.puts_backlog_first() => TICK_INTERVAL_BESIDE_BACKLOG,
             true => TICK_INTERVAL_BESIDE_REPLAY,
             false => Duration::ZERO,
@@ -26,39 +24,25 @@ impl Repair {
     }
 
     /// Lets the replay end and begin lanes, and tells the pulls what it stands in for.
-    pub fn review_replay(
-        &mut self,
-        Parties { context, links, holdings }: &mut Parties<impl Pool>,
-        around: &Surroundings,
-    ) {
-        let (now, replay) = (context.now, &mut self.replay);
-        replay.review(context, links, holdings, around);
+    pub fn review_replay(&mut self, parties: &mut Parties<impl Pool>, around: &Surroundings) {
+        let (now, replay) = (parties.context.now, &mut self.replay);
+        replay.review(parties, around);
         self.readiness.tracker.following(replay.cursors());
-        let pressure = replay.pressure();
+        let pressure = &replay.pressure;
         if pressure.is_congested(now) {
-            holdings.orphans.note_congestion();
+            parties.holdings.orphans.note_congestion();
         }
         let is_crowded = pressure.is_congested(now) || pressure.is_in_aftermath(now);
         self.pulls.is_crowded = is_crowded && pressure.is_flowing(now);
-        context.batch_delay = if is_crowded { BATCH_DELAY } else { Duration::ZERO };
+        parties.context.batch_delay = if is_crowded { BATCH_DELAY } else { Duration::ZERO };
         self.pulls.replayed = replay.parts(now).take_while(|_| replay.is_on()).collect();
     }
 
     /// Fills its windows.
-    pub fn advance_replay(
-        &mut self,
-        Parties { context, links, holdings }: &mut Parties<impl Pool>,
-        around: &Surroundings,
-    ) {
-        self.replay.advance((context, links, holdings, &mut self.budgets.pulling), around, &self.pulls);
+    pub fn advance_replay(&mut self, parties: &mut Parties<impl Pool>, around: &Surroundings) {
+        self.replay.advance(parties, &mut self.budgets.pulling, around, &self.pulls);
         for (link, expected) in self.replay.expected() {
             self.pulls.replayed.entry(link).and_modify(|it| it.expected = expected);
         }
-    }
-
-    /// A peer's log has brought children of something in these slices that the node lacks. So the peer must hold that, and has it
-    /// before the lane's start, or after them if it has mended damage.
-    pub fn seek_parents(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>, link: LinkId, slices: &[Slice]) {
-        slices.iter().for_each(|&slice| self.pulls.freed(now, holdings, link, (slice, 1)));
     }
 }

@@ -34,7 +34,7 @@ pub struct MalformedAddress;
 ///
 /// Each private or loopback address is a netgroup of its own, which exempts it from every rule about netgroups. The
 /// number is a hash, and two netgroups that share one are merely taken for the same.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Netgroup(pub u32);
 
 impl Address {

@@ -219,7 +219,7 @@ fn a_peer_that_cannot_read_its_disk_gives_no_receipt_for_what_it_drops() {
     for features in [Features::ALL, NO_PUSH] {
         let mut network = Network::line_with(2, |_, config| config.features = features);
         network.run_for(seconds(5));
-        network.pool(ALICE).can_look_up = false;
+        network.pool(ALICE).fails_look_ups = true;
         let payment = network.transaction();
         network.accept(BOB, &payment);
         network.run_for(seconds(1));

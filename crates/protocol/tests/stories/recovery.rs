@@ -173,7 +173,7 @@ fn lose_a_chain(network: &mut Network, kept: usize, step_ms: u64) -> Vec<Transac
     network.run_for(seconds(5));
     network.assert_everywhere(&chain);
     let pool = network.pool(BOB);
-    (pool.room, pool.can_mend, pool.knows_lost_ids) = (Room::Full, true, false);
+    (pool.room, pool.can_mend, pool.forgets_lost_ids) = (Room::Full, true, true);
     network.load(&[ALICE], 200, seconds(10));
     chain[kept..].iter().for_each(|lost| network.damage(BOB, lost));
     chain

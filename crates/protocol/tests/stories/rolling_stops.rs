@@ -37,9 +37,9 @@ fn network_with_unshared_chains(random: &mut ChaCha8Rng, count: usize) -> (Netwo
 
 /// Something goes wrong with a node's disk, or comes right.
 fn upset_disk(network: &mut Network, random: &mut ChaCha8Rng, node: usize) {
-    let (pool, is_sound) = (network.pool(node), random.random());
+    let (pool, is_sound) = (network.pool(node), random.random::<bool>());
     match random.random_range(0..3) {
-        0 | 1 => pool.can_summarise = is_sound,
+        0 | 1 => pool.fails_summaries = !is_sound,
         _ => pool.room = if is_sound { Room::Plenty } else { Room::Full },
     }
 }

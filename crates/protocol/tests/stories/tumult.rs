@@ -77,7 +77,7 @@ impl Strike {
 fn afflict(network: &mut Network, node: usize, ailment: Option<Ailment>) {
     let has_no_room = matches!(ailment, Some(Ailment::FullDisk | Ailment::FailingReads));
     network.pool(node).room = if has_no_room { Room::Full } else { Room::Plenty };
-    network.pool(node).can_summarise = ailment != Some(Ailment::FailingReads);
+    network.pool(node).fails_summaries = ailment == Some(Ailment::FailingReads);
     network.set_clock_error(node, if let Some(Ailment::Clock(error_ms)) = ailment { error_ms } else { 0 });
     isolate(network, node, ailment == Some(Ailment::CutOff));
 }

@@ -12,7 +12,7 @@ fn nodes_that_all_refuse_comparisons_stay_in_service_only_if_a_void_explains_tha
         let (mut network, nodes) = (Network::mesh(4, |_, _| {}), [0, 1, 2, 3]);
         network.load(&nodes, 200, seconds(10));
         for node in nodes {
-            network.pool(node).can_summarise = false;
+            network.pool(node).fails_summaries = true;
             if is_void {
                 network.relay(node).note_void(SliceRange { start: Slice(0), end: SliceRange::END_MAX });
             }

@@ -13,7 +13,7 @@ use crate::wire::Naming;
 
 /// The number of a request that keeps other peers from being asked. The numbers wrap.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(in crate::flood) struct Hold(u32);
+pub(crate) struct Hold(u32);
 
 /// Whether each hold lasts, from the oldest that does. None lasts more than a few seconds.
 #[derive(Default)]

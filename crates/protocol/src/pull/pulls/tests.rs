@@ -44,7 +44,7 @@ impl Node {
             is_owed_in: &|_| false,
         };
         let Bench { context, links, holdings } = &mut self.bench;
-        self.pulls.advance(context, holdings, (link, links.get_mut(link).unwrap()), &terms);
+        self.pulls.advance(&mut Parties { context, links, holdings }, link, &terms);
         let slices = self.bench.sent().into_iter().flat_map(|(_, message)| match message {
             Message::Pull(pull) => pull.slices,
             other => panic!("{other:?}"),

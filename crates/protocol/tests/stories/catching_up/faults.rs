@@ -127,9 +127,9 @@ fn a_node_whose_pool_stays_full_in_a_catch_up_stops_fetching() {
 #[test]
 fn a_node_that_cannot_look_into_its_pool_for_a_while_in_a_catch_up_misses_nothing() {
     assert_survives(USUAL, |it| {
-        it.network.pool(it.node).can_look_up = false;
+        it.network.pool(it.node).fails_look_ups = true;
         it.run_for(seconds(3));
-        it.network.pool(it.node).can_look_up = true;
+        it.network.pool(it.node).fails_look_ups = false;
     });
 }
 
