@@ -50,7 +50,7 @@ fn fingerprints() {
     };
     let mut holdings = holding(transactions());
     [(0, 1), (0, 20), (1, 20), (0, 70_000)].into_iter().for_each(|range| row("A, B, C", &mut holdings, range));
-    let sample = holdings.slice_fingerprint(Slice(0), &SALT, false).unwrap().sample;
+    let sample = holdings.slice_fingerprint(Slice(0), &SALT).unwrap().sample;
     expect(format!("With A and B held, the sample of slice 0 is `{sample:#06x}`."));
     for count in [8192, 8193, 32_769u16] {
         let fillers = (0..count).map(|number| Transaction::new(2, &[], &number.to_be_bytes()).unwrap());

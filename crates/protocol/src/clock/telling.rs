@@ -21,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Telling {
-    started_at: Instant,
+    pub started_at: Instant,
     /// The peers that have only hearsay to give, each with its key and whether it listens.
     pub untold: LinkMap<(Footing, NodeKey, bool)>,
     /// When a peer first told the time in this run.
@@ -36,12 +36,6 @@ pub(super) struct Telling {
     unanswered_dials: i64,
     /// It has found itself among its seeds, and no other. If it has never had a peer, it is the first of its network.
     is_first_seed: bool,
-}
-
-impl Telling {
-    pub fn new(started_at: Instant, is_hearsay: bool) -> Self {
-        Self { started_at, is_hearsay, ..Self::default() }
-    }
 }
 
 impl Clock {

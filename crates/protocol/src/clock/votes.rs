@@ -136,12 +136,7 @@ impl Votes {
         Some(Estimate { earliest: low.earliest.min(alone.earliest), latest: high.latest.max(alone.latest) })
     }
 
-    /// The clocks of the outbound peers, each with when it was read.
-    pub fn outbound_clocks(&self) -> impl Iterator<Item = (Offset, Instant)> {
-        self.outbound().map(|reading| (reading.clock, reading.heard_at))
-    }
-
-    fn outbound(&self) -> impl Iterator<Item = &Reading> {
+    pub fn outbound(&self) -> impl Iterator<Item = &Reading> {
         self.readings.values().filter(|reading| reading.voter != Voter::Inbound)
     }
 

@@ -6,7 +6,6 @@ use tidewire_transaction::{Slice, TransactionId};
 use super::wave::Wave;
 use crate::context::Context;
 use crate::links::Links;
-use crate::wire::{HalfId, Topic};
 use crate::{Finding, LinkId, Output, Ticket};
 
 pub(super) struct Census {
@@ -17,13 +16,8 @@ pub(super) struct Census {
 }
 
 impl Census {
-    pub fn new(mut clients: Vec<(Ticket, TransactionId)>) -> Self {
-        clients.sort_unstable_by_key(|(_, id)| HalfId::of(id));
+    pub fn new(clients: Vec<(Ticket, TransactionId)>) -> Self {
         Self { holders: vec![BTreeSet::new(); clients.len()], clients }
-    }
-
-    pub fn topic(&self) -> Topic {
-        Topic::Ids(self.clients.iter().map(|(_, id)| HalfId::of(id)).collect())
     }
 
     /// One of these links for each peer.

@@ -38,7 +38,7 @@ pub(crate) struct Standing {
     pub unheard: Option<SliceRange>,
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Role {
     /// It has dialled in, and has never been of use.
     pub is_stranger: bool,

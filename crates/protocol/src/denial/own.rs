@@ -38,8 +38,8 @@ impl Earlier {
 
     /// The pool may have got something back there.
     pub fn changed(&mut self, slice: Slice) {
-        let SliceRange { start, end } = self.unread.unwrap_or(SliceRange::of_slice(slice));
-        self.unread = Some(SliceRange { start: start.min(slice), end: end.max(slice.next()) });
+        let changed = SliceRange::of_slice(slice);
+        self.unread = Some(self.unread.unwrap_or(changed).spanning(changed));
     }
 
     pub fn proof_of(&mut self, holdings: &mut Holdings<impl Pool>, id: HalfId) -> Option<Proof> {

@@ -66,6 +66,7 @@ impl Outcome {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Leg {
     pub is_outbound: bool,
     pub role: Role,
@@ -81,11 +82,6 @@ pub(super) struct Leg {
 }
 
 impl Leg {
-    pub fn new(is_outbound: bool, role: Role) -> Self {
-        let (sent_at, word, unsure, claims, is_heard, has_left) = Default::default();
-        Self { is_outbound, role, sent_at, word, unsure, claims, is_heard, has_left }
-    }
-
     pub fn is_unsent(&self) -> bool {
         self.is_open() && self.sent_at.is_none()
     }
@@ -116,8 +112,12 @@ impl Wave {
 
     pub fn add_legs(&mut self, node: &Node<impl Pool>, links: &[LinkId]) {
         for (link, peer) in links.iter().filter_map(|&link| Some((link, node.links.get(link)?))) {
-            let new = || Leg::new(peer.is_outbound(), node.knowledge.role(node.context.now, link));
-            self.legs.entry(link).or_insert_with(new);
+            let role = || node.knowledge.role(node.context.now, link);
+            self.legs.entry(link).or_insert_with(|| Leg {
+                is_outbound: peer.is_outbound(),
+                role: role(),
+                ..Leg::default()
+            });
         }
     }
 

@@ -61,6 +61,7 @@ impl Holder {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Seen {
     pub naming: Naming,
     records: VecDeque<Record>,
@@ -100,8 +101,7 @@ struct Record {
 impl Seen {
     /// It takes one hasher for slices, and one for tags.
     pub fn new(naming: Naming, [slices, hasher]: [SeedableRandomState; 2]) -> Self {
-        let (records, holds, marks, holders) = Default::default();
-        Self { naming, records, first: 0, tables: HashMap::with_hasher(slices), hasher, holds, marks, holders }
+        Self { naming, tables: HashMap::with_hasher(slices), hasher, ..Self::default() }
     }
 
     /// A repeat makes no second record.

@@ -34,7 +34,7 @@ fn a_set_with_anything_else_in_it_is_not() {
 #[test]
 fn describing_an_empty_slice_is_not_free() {
     let mut holdings = Bench::new(0).holdings;
-    holdings.slice_fingerprint(slice_before(0), &NAMING.salt, false).unwrap();
+    holdings.slice_fingerprint(slice_before(0), &NAMING.salt).unwrap();
     assert!(holdings.take_work() > 0);
 }
 
@@ -68,8 +68,8 @@ fn a_slice_that_is_compared_as_it_grows_has_each_key_salted_once_for_a_link() {
     for count in 51..=100 {
         holdings.admit(&all[count - 1], START_MS);
         for salt in &salts {
-            let fresh = holding(&all[..count]).slice_fingerprint(slice, salt, false);
-            assert_eq!(holdings.slice_fingerprint(slice, salt, false), fresh);
+            let fresh = holding(&all[..count]).slice_fingerprint(slice, salt);
+            assert_eq!(holdings.slice_fingerprint(slice, salt), fresh);
         }
     }
     assert_eq!(holdings.hashed, salts.len() * all.len());
@@ -80,11 +80,11 @@ fn no_sum_outlasts_the_damage_of_its_slice() {
     let (slice, salt) = (slice_before(1), &NAMING.salt);
     let all = transactions(slice, 100);
     let (mut holdings, mut other) = (holding(&all[..50]), holding(&all[50..]));
-    holdings.slice_fingerprint(slice, salt, false).unwrap();
-    let expected = other.slice_fingerprint(slice, salt, false);
+    holdings.slice_fingerprint(slice, salt).unwrap();
+    let expected = other.slice_fingerprint(slice, salt);
     holdings.pool = other.pool;
     holdings.damaged(slice);
-    assert_eq!(holdings.slice_fingerprint(slice, salt, false), expected);
+    assert_eq!(holdings.slice_fingerprint(slice, salt), expected);
 }
 
 #[test]

@@ -107,7 +107,7 @@ impl Circuits {
         let labels = Vec::from_iter(self.trunks.get(&link).into_iter().flat_map(|trunk| trunk.legs.keys().copied()));
         labels.into_iter().for_each(|label| self.closed(context, (link, label), 0));
         self.trunks.remove(&link);
-        self.routing.link_down(link);
+        self.routing.routes.remove(&link);
     }
 
     fn leg(&mut self, (link, label): Hop) -> Option<&mut Leg> {
@@ -200,7 +200,7 @@ impl Links {
             (Step::Open(setup), _) => return self.asked_to_open(context, hop, setup),
             (Step::Opened(setup), _) => return Ok(self.opened(context, hop, setup)),
             (Step::Close { hops }, None) if cell.label == DISTANCE_LABEL => {
-                circuits.routing.heard_distance(context, link, hops)
+                circuits.routing.route(context, link).distance = hops
             }
             (Step::Close { hops }, _) => {
                 if self.detour(context, hop).is_none() {

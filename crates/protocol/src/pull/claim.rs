@@ -193,7 +193,7 @@ impl Claim {
     ) -> Result<Prospect, Unreadable> {
         let SliceFingerprint { whole, sample, .. } = self.theirs;
         let (held, has_sample) = if holdings.is_stuffed(slice) {
-            let ours = holdings.slice_fingerprint(slice, salt, false)?.whole;
+            let ours = holdings.slice_fingerprint(slice, salt)?.whole;
             if ours == whole {
                 return Ok(Prospect::Nothing);
             }

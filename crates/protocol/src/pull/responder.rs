@@ -149,8 +149,7 @@ impl Responder {
                 break;
             };
             *next = slice.next();
-            let is_in_flight = holdings.arrivals.in_flight(slice) > 0;
-            offers.extend(holdings.slice_fingerprint(slice, &peer.salt, is_in_flight).map(|it| (slice, it)));
+            offers.extend(holdings.slice_fingerprint(slice, &peer.salt).map(|it| (slice, it)));
         }
         if !offers.is_empty() {
             context.send(link, Message::Offer(offers));

@@ -19,7 +19,7 @@ pub(crate) fn describe(
     Ok(if hash.is_some() && hash == Some(holdings.fingerprint_for_peer(query, salt)?.hash) {
         Parts::Same
     } else if query.is_narrow() {
-        let slice = |slice| holdings.slice_fingerprint(slice, salt, holdings.arrivals.in_flight(slice) > 0);
+        let slice = |slice| holdings.slice_fingerprint(slice, salt);
         Parts::Slices(query.range.slices().map(slice).collect::<Result<_, _>>()?)
     } else if query.method == Method::Count {
         // The parts at both ends are counted slice by slice.

@@ -115,13 +115,8 @@ impl Findings {
         counts.map(|(theirs, ours)| theirs.saturating_sub(ours)).sum()
     }
 
-    /// Adds the answer to one query. It is unreadable if it was refused, or could not be compared.
-    pub fn read(
-        &mut self,
-        pair: &mut Pair<impl Pool>,
-        query: Query,
-        answer: Parts,
-    ) -> Result<Result<(), Unreadable>, Violation> {
+    /// Adds the answer to one query. Returns false if it was refused, or could not be compared.
+    pub fn read(&mut self, pair: &mut Pair<impl Pool>, query: Query, answer: Parts) -> Result<bool, Violation> {
         let is_wide = |count| !query.is_narrow() && count == query.parts().len();
         let mut read = Ok(());
         match answer {
@@ -144,7 +139,7 @@ impl Findings {
             _ => return Err(UNFITTING),
         }
         self.was_refused |= read.is_err();
-        Ok(read)
+        Ok(read.is_ok())
     }
 
     pub(super) fn settle(&mut self, range: SliceRange, (is_covered, is_confirmed): (bool, bool)) {
@@ -186,7 +181,7 @@ impl Findings {
         mut theirs: SliceFingerprint,
     ) -> Result<(), Unreadable> {
         let (range, salt, in_flight) = (SliceRange::of_slice(slice), &peer.salt, holdings.arrivals.in_flight(slice));
-        let ours = holdings.slice_fingerprint(slice, salt, in_flight > 0)?;
+        let ours = holdings.slice_fingerprint(slice, salt)?;
         if ours.whole == theirs.whole {
             self.settle(range, (true, true));
             return Ok(());

@@ -10,6 +10,7 @@ use foldhash::fast::SeedableRandomState;
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use tidewire_transaction::{Slice, Transaction, TransactionId};
 
+use super::Batch;
 use crate::context::Context;
 use crate::holdings::Holdings;
 use crate::wire::Name;
@@ -148,23 +149,18 @@ impl Queue {
     }
 
     /// Hands on the next batch in the order of asking, if it has come.
-    pub fn pop(&mut self) -> Option<(LinkId, Instant, Vec<Transaction>)> {
+    pub fn pop(&mut self) -> Option<Batch> {
         loop {
             let get = self.gets.front_mut()?;
             self.is_broken |= get.is_whole == Some(false);
             if let Some(bodies) = get.batches.pop_front() {
                 self.waiting -= size(&bodies);
-                return Some((get.link, get.asked_at, bodies));
+                return Some(Batch { link: get.link, asked_at: get.asked_at, bodies, is_in_order: !self.is_broken });
             }
             get.is_whole?;
             (self.first, self.asked) = (self.first + 1, self.asked - get.count);
             self.gets.pop_front();
         }
-    }
-
-    /// Something that was handed on could not be kept.
-    pub fn spoil(&mut self) {
-        self.is_broken = true;
     }
 
     /// Returns whether it was broken and has drained. All lanes then have to go back.

@@ -62,7 +62,7 @@ impl World {
         let (now, peer) = (self.bench.now(), &mut self.peers[self.random.random_range(0..LINKS.len())]);
         if peer.supplier.may_be_followed(now) {
             let start = Start { position: 0, lead_in: 0, first: None, stamps: SliceRange::ALL };
-            peer.supplier.follow(now, (start, SliceRange::ALL), 0, (true, Aim::Shared));
+            peer.supplier.follow(now, (start, SliceRange::ALL), (true, Aim::Shared));
         } else if may_fail && self.random.random_ratio(1, 40) {
             peer.supplier.give_up(&mut self.queue);
             peer.supplier.leave(&mut self.bench.context, peer.link, End::Left(ms(50)));
@@ -89,7 +89,7 @@ impl World {
     }
 
     fn admit(&mut self) {
-        while let Some((link, _, bodies)) = self.queue.pop() {
+        while let Some(super::Batch { link, bodies, .. }) = self.queue.pop() {
             for body in bodies {
                 let pool = &mut self.bench.holdings.pool;
                 assert_eq!(pool.contains(body.id()), Ok(false), "it was asked for twice");

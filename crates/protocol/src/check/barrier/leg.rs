@@ -134,7 +134,7 @@ impl Leg {
     /// Takes the answer to one query. The slices that differ are then to be named.
     pub fn read(&mut self, pair: &mut Pair<impl Pool>, query: Query, answer: Parts) -> Result<(), Violation> {
         let mut found = Findings::default();
-        if found.read(pair, query, answer)?.is_err() {
+        if !found.read(pair, query, answer)? {
             return Ok(());
         }
         self.open.remove(&query.range);

@@ -192,13 +192,10 @@ impl Pacer {
         self.takers.iter().any(|(link, taker)| link.is_circuit() && is_pulling(taker))
     }
 
-    /// The bytes a second that a peer is sent.
-    pub fn pace_of(&self, now: Instant, link: LinkId) -> Option<f64> {
-        self.takers.get(&link).map(|taker| taker.sent.per_second(now))
-    }
-
-    pub fn is_limiting(&self, link: LinkId) -> bool {
-        self.takers.get(&link).is_some_and(|taker| taker.limit.is_some())
+    /// The bytes a second that a peer is sent, if it limits clients, or pulls late on a line that `is_full`.
+    pub fn pace_of(&self, now: Instant, link: LinkId, is_full: bool) -> Option<f64> {
+        let taker = self.takers.get(&link)?;
+        (taker.limit.is_some() || is_full && !taker.late.is_empty()).then(|| taker.sent.per_second(now))
     }
 
     pub fn pulls_late(&self, link: LinkId) -> bool {

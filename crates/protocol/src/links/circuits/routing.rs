@@ -67,7 +67,7 @@ pub(super) const DISTANCE_LABEL: u64 = 0;
 
 #[derive(Default)]
 pub(super) struct Routing {
-    routes: BTreeMap<LinkId, Route>,
+    pub routes: BTreeMap<LinkId, Route>,
     /// Since when the pool has been full, and until when the node tells its peers that it is.
     full_since: Option<Instant>,
     carries_until: Option<Instant>,
@@ -96,7 +96,7 @@ struct Extension {
 
 /// What is kept for one link.
 #[derive(Default)]
-struct Route {
+pub(super) struct Route {
     /// Keys the hash of a [path](super::ways).
     secret: [u8; 16],
     opens: TokenBucket,
@@ -104,7 +104,7 @@ struct Route {
     turns: [Vec<LinkId>; 2],
     /// How many carriers lie between the peer and the nearest node with room beyond it, and what it has been told of the node.
     /// From [`HOPS_MAX`] on there is none, and the excess is the number of full nodes beyond the peer.
-    distance: u8,
+    pub distance: u8,
     told_distance: u8,
     /// The node has yet to open any through it.
     is_new: bool,
@@ -117,17 +117,9 @@ struct Route {
 }
 
 impl Routing {
-    pub fn link_down(&mut self, link: LinkId) {
-        self.routes.remove(&link);
-    }
-
     /// A circuit of the node's own has got so many carriers far.
     pub fn reached(&mut self, link: LinkId, hops: u8) {
         self.routes.entry(link).and_modify(|route| route.longest = route.longest.max(hops.min(HOPS_MAX)));
-    }
-
-    pub fn heard_distance(&mut self, context: &mut Context, link: LinkId, distance: u8) {
-        self.route(context, link).distance = distance;
     }
 
     /// How many carriers a circuit by this link needs to reach a node with room. It is over [`HOPS_MAX`] for a dead end.
@@ -141,7 +133,7 @@ impl Routing {
         1 + self.routes.get(&link).map_or(0, |route| route.distance.saturating_sub(HOPS_MAX))
     }
 
-    fn route(&mut self, context: &mut Context, link: LinkId) -> &mut Route {
+    pub fn route(&mut self, context: &mut Context, link: LinkId) -> &mut Route {
         self.routes.entry(link).or_insert_with(|| {
             let opens = TokenBucket::full(4.0 * OPENS_PER_SECOND, OPENS_PER_SECOND, context.now);
             Route { secret: context.random.random(), opens, is_new: true, ..Route::default() }

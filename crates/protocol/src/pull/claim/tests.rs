@@ -13,7 +13,7 @@ fn holding(numbers: Range<usize>) -> Holdings<MemoryPool> {
 }
 
 fn claim_of(numbers: Range<usize>) -> Claim {
-    Claim::new(holding(numbers).slice_fingerprint(slice_before(100), &SALT, false).unwrap(), at(0), at(0), 0)
+    Claim::new(holding(numbers).slice_fingerprint(slice_before(100), &SALT).unwrap(), at(0), at(0), 0)
 }
 
 fn describe(claim: &mut Claim, ours: &mut Holdings<MemoryPool>, prospect: Prospect) -> Description {
@@ -101,7 +101,7 @@ fn a_page_that_fills_up_while_it_is_pulled_is_halved() {
 #[test]
 fn a_stuffed_slice_is_judged_without_reading_it() {
     let mut ours = holding(0..holdings::STUFFED_FROM as usize + 1);
-    let mut claim = Claim::new(ours.slice_fingerprint(slice_before(100), &SALT, false).unwrap(), at(0), at(0), 0);
+    let mut claim = Claim::new(ours.slice_fingerprint(slice_before(100), &SALT).unwrap(), at(0), at(0), 0);
     assert_eq!(claim.assess(&mut ours, slice_before(100), &SALT), Ok(Prospect::Nothing));
     claim.theirs.whole.count += 2;
     assert_eq!(claim.assess(&mut ours, slice_before(100), &SALT), Ok(Prospect::Surplus(2)));

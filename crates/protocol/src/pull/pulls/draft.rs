@@ -1,7 +1,6 @@
 //! A pull that is being put together.
 
-use tidewire_transaction::Slice;
-
+use super::source::Open;
 use crate::Salt;
 use crate::holdings::STUFFED_FROM;
 use crate::pull::claim::{Claim, STUFFED_LIMIT};
@@ -52,8 +51,8 @@ impl Draft {
         self.slices.push((held, claim));
     }
 
-    /// The pull, for at most `room` transactions, and its claims in the same order.
-    pub fn finish(mut self, room: usize) -> Option<(Pull, Vec<(Slice, Claim)>)> {
+    /// The pull, for at most `room` transactions, and what is kept of it.
+    pub fn finish(mut self, room: usize) -> Option<(Pull, Open)> {
         let least = if self.has_stuffed { self.least } else { self.worthwhile };
         let limit = room.min(self.expected + self.spare + SLACK).max(least);
         let limit = self.slices.iter().filter_map(|(_, claim)| claim.walk_limit()).fold(limit, usize::min);
@@ -61,6 +60,7 @@ impl Draft {
         let pair = |(held, claim): (Held, Claim)| ((held.slice, claim), held);
         let (claims, slices): (Vec<_>, _) = self.slices.into_iter().map(pair).unzip();
         let pull = Pull { limit: limit as u64, insists: self.insists, salt: self.salt, slices };
-        (!claims.is_empty()).then_some((pull, claims))
+        let open = Open { claims, unanswered: limit, limit, expected: self.expected, ..Open::default() };
+        (!open.claims.is_empty()).then_some((pull, open))
     }
 }

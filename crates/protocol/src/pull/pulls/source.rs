@@ -66,8 +66,8 @@ pub(super) struct Open {
     pub asked_at: Instant,
     pub claims: Vec<(Slice, Claim)>,
     pub unanswered: usize,
-    limit: usize,
-    expected: usize,
+    pub limit: usize,
+    pub expected: usize,
     /// Of the bodies that have come.
     pub bytes: usize,
     pub is_promising: bool,
@@ -231,22 +231,8 @@ impl Source {
     fn open(&self, now: Instant, peer: &Peer, draft: Draft, room: usize, is_promising: bool) -> Option<(Pull, Open)> {
         // Pulls of a stuffed slice follow each other, so the flood would miss there as much as they bring.
         let keeps_flood_out_until = now + if draft.has_stuffed { Duration::ZERO } else { self.head_start(now, peer) };
-        let expected = draft.expected;
-        let (pull, claims) = draft.finish(room)?;
-        let limit = pull.limit as usize;
-        let open = Open {
-            asked_at: now,
-            claims,
-            unanswered: limit,
-            limit,
-            expected,
-            is_promising,
-            has_earned: peer.repair.earned(now) > 0,
-            is_holding: true,
-            keeps_flood_out_until,
-            ..Open::default()
-        };
-        Some((pull, open))
+        let (has_earned, (pull, open)) = (peer.repair.earned(now) > 0, draft.finish(room)?);
+        Some((pull, Open { asked_at: now, is_promising, has_earned, is_holding: true, keeps_flood_out_until, ..open }))
     }
 
     /// Learns from a pull that has ended. One that has brought nothing teaches nothing, or a liar could have the node
