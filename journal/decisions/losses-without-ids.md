@@ -56,6 +56,18 @@ A peer may have been behind when it left (W1506), or have lost its own pool sinc
 - **A wrong guess:** that the marker could be the pool's last payment, whatever it is. If that was the only copy, all stamps stayed in doubt, and four older cases failed. So it is the pledge's last if a peer has had that, and otherwise the last that a comparison has confirmed.
 - **Another:** that five reviews a second are as good as one at each tick. A peer that stopped within a second of its first payment was gone before its handover was counted, in 6 of 40 runs on two cores. A link that has ended now has a last review, and none of 40 failed.
 
+## Reading what is aside
+
+Tests found three more ways for a peer to vouch for a pool that it had not had (W2020, W2027, W2029). In each the old pool lay in the node's folder, so the node was guessing at what it could have read.
+
+| Option | Verdict |
+|---|---|
+| At a clean stop, count only what comparisons have confirmed | Not built. Under load no peer is confirmed up to the log's end, so each fresh start would wait for all former peers |
+| Look only for the other pool's last payment | Not built. That is the marker again, and new payments overtake a backlog |
+| **Read all of it, and wait at whatever is not back** | Chosen. It takes a thread and 1,024 IDs of memory, and is exact. If the pool is sound it needs no peer, which also ends T1862 |
+
+Replicas and markers remain for what cannot be read: damage, and a pool that has vanished. The reading was not timed on a large pool.
+
 ## What it costs
 
 Nothing on the path of a payment. Five times a second each linked peer is looked up in a map. `replicas` takes about 36 B for each name, for at most 1,024, and is written at most once a second.

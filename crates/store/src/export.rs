@@ -144,6 +144,14 @@ impl Export {
         gaps.max().map_or(0, |segment| Position::new(segment + 1, 0).0)
     }
 
+    /// Whether one has been begun after this position, though it may be empty.
+    pub fn has_segment_beyond(&self, position: u64) -> bool {
+        self.files
+            .iter()
+            .filter_map(|(name, _)| SegmentName::parse(name))
+            .any(|it| Position::new(it.number, 0).0 > position)
+    }
+
     fn names(&self) -> Vec<String> {
         self.files.iter().map(|(name, _)| name.clone()).collect()
     }

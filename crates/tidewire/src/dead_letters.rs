@@ -40,6 +40,7 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
     // An empty list must not come of a wrong folder.
     let is_a_nodes = data_dir.join(POOL_FOLDER).try_exists()? || !list(&data_dir)?.is_empty();
     ensure!(is_a_nodes, "{} is no node's folder; name that with --data-dir", data_dir.display());
+    let _hold = flags.remove.then(|| tidewire_node::hold_dead_letters(&data_dir)).transpose()?;
     let files = match print(&data_dir, &flags.output) {
         Err(error) if !flags.remove && is_broken_pipe(&error) => return Ok(ExitCode::SUCCESS),
         outcome => outcome?,

@@ -5,5 +5,5 @@
 - **How it showed:** A node had its old pool aside, and its only peer had lost and given up its own. One new payment came, and the node started afresh once more. It then denied what the first pool held.
 - **Cause:** The last payment of the second pool took the place of the first one's marker. The peer had that, and so vouched for both.
 - **Fix:** A marker that is still awaited stays.
-- **Test:** The case `second_lost_pool_replaces_the_marker_of_the_first`, and `the_last_of_a_second_lost_pool_does_not_stand_for_the_first`.
-- **What is left, by reading:** There is only one marker. Once the first has expired, a peer that has lost its pool a second time can vouch for the second pool's last payments.
+- **Test:** The case `second_lost_pool_replaces_the_marker_of_the_first`, and `the_last_of_one_lost_pool_does_not_stand_for_another`.
+- **What it brought:** [W2020](W2020-one-marker-for-two-pools.md).

@@ -2,6 +2,7 @@
 //!
 //! No node takes them any more, and only their payer may stamp them anew. So they are copied to files in the data folder, for the operator to
 //! hand back. When those take too much, the oldest go. The files never change, so a command can read and remove them while the node runs.
+//! It [holds](hold_dead_letters) them meanwhile, or the node might copy what it has read into a newer file.
 //!
 //! A file is called `NUMBER-COUNT.dead-letters`. For each transaction it has the ID (40 bytes), the size (4) and the bytes.
 
@@ -45,6 +46,7 @@ pub(super) struct Tally {
 
 /// The node's end of them.
 pub(super) struct DeadLetters {
+    data_dir: PathBuf,
     disk: Arc<dyn Disk>,
     /// Those of the files, by name.
     sizes: BTreeMap<String, u64>,
@@ -77,6 +79,12 @@ pub fn dead_letters(data_dir: &Path) -> io::Result<Vec<LetterFile>> {
     }
     files.sort_unstable_by_key(|file| file.number);
     Ok(files)
+}
+
+/// Until the result is dropped, the node leaves the files that are there as they are, and whoever else calls this waits.
+pub fn hold_dead_letters(data_dir: &Path) -> io::Result<fs::File> {
+    let folder = fs::File::open(data_dir)?;
+    folder.lock().map(|()| folder)
 }
 
 /// A file's number, and how many letters it has.
@@ -112,10 +120,11 @@ impl Tally {
 }
 
 impl DeadLetters {
-    pub fn new(disk: Arc<dyn Disk>, max_pool_size: u64) -> Self {
+    pub fn new((data_dir, disk): (PathBuf, Arc<dyn Disk>), max_pool_size: u64) -> Self {
         let (unwritten, unwritten_count, is_failing, looked_at, unreported, reported_at, tally) = Default::default();
         let (sizes, size_max) = (BTreeMap::new(), (max_pool_size / POOL_FRACTION).max(SIZE_MIN));
         Self {
+            data_dir,
             disk,
             sizes,
             size_max,
@@ -234,6 +243,7 @@ impl DeadLetters {
 
     /// A file that cannot be read is left as it is.
     fn write(&mut self) -> io::Result<()> {
+        let hold = fs::File::open(&self.data_dir).ok().filter(|folder| folder.try_lock().is_ok());
         let (mut files, disk) = (self.files()?, self.disk.clone());
         let number = files.last().map_or(0, |((newest, _), _)| newest + 1);
         let size_of =
@@ -242,7 +252,7 @@ impl DeadLetters {
         let is_small = |name: &String| self.sizes.get(name).is_some_and(|&size| size < FILE_SIZE as u64);
         let earlier = files
             .last()
-            .filter(|(_, name)| is_small(name))
+            .filter(|(_, name)| hold.is_some() && is_small(name))
             .and_then(|(_, name)| small_file::read_from(&*disk, name).ok());
         let small = files.pop_if(|_| earlier.is_some());
         let count = u64::from(self.unwritten_count) + small.as_ref().map_or(0, |((_, count), _)| *count);
@@ -299,8 +309,8 @@ mod tests {
         Transaction::new(number, &[], &vec![7; size]).unwrap()
     }
 
-    fn disk_at(path: &Path) -> Arc<dyn Disk> {
-        Arc::new(tidewire_store::Directory::unlocked(path).unwrap())
+    fn disk_at(path: &Path) -> (PathBuf, Arc<dyn Disk>) {
+        (path.into(), Arc::new(tidewire_store::Directory::unlocked(path).unwrap()))
     }
 
     fn stamps_in(data_dir: &Path) -> Vec<u64> {
@@ -332,6 +342,19 @@ mod tests {
         }
         assert!(listed[0].read().unwrap().is_none() && listed[0].remove().is_ok());
         assert_eq!((dead_letters(folder.path()).unwrap().len(), stamps_in(folder.path())), (1, vec![0, 1, 2]));
+    }
+
+    /// W2023.
+    #[test]
+    fn what_a_command_holds_is_not_copied_into_a_newer_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut letters = DeadLetters::new(disk_at(folder.path()), 0);
+        let mut file = |number| (letters.add(&payment(number, 400)), letters.tick());
+        file(0);
+        let (_hold, listed) = (hold_dead_letters(folder.path()).unwrap(), dead_letters(folder.path()).unwrap());
+        file(1);
+        listed[0].remove().unwrap();
+        assert_eq!(stamps_in(folder.path()), [1]);
     }
 
     #[test]

@@ -295,7 +295,7 @@ fn record(config: &Config, store: &Store, changes: &Changes) -> io::Result<()> {
         small_file::replace(&adopted_path(config, store), "")?;
     }
     if let Some(last) = pools_of(&config.data_dir).first().filter(|last| **last != tag_of(store)) {
-        set_aside::note_replacement(&config.data_dir, last, None)?;
+        set_aside::note_replacement(&config.data_dir, &config.relay.lifetime, last, None)?;
     }
     // Before the file, since one that names a pool leaves the word to its label.
     store.set_labels(&[label])?;

@@ -9,10 +9,12 @@
 //!
 //! One that is new, full or behind, or has left before comparisons had confirmed the last that came, may lack something. It can vouch only together with all
 //! that were linked since. And none vouches for a whole pool until a *marker* from the end of that is back, since it may have lost its own.
+//! Nor while anything [remains] in a pool that is aside. If all of a sound one is back, none has to.
 
 mod comparison;
 mod file;
 mod list;
+mod remains;
 #[cfg(test)]
 mod tests;
 
@@ -31,6 +33,7 @@ use comparison::Comparison;
 pub(super) use file::NAME;
 use file::Writer;
 use list::{CURRENT, List, NEW, Replica, Vouches};
+use remains::{Left, Remains};
 
 /// A linked peer that no comparisons have confirmed for so long is behind.
 const CONFIRMED_WITHIN_MS: u64 = 30_000;
@@ -51,6 +54,7 @@ pub(crate) struct Replicas {
     pub newest: Option<TransactionId>,
     saved_marker_ms: u64,
     earlier_pool: SetAside,
+    remains: Option<Remains>,
     links: BTreeMap<LinkId, Comparison>,
     /// The names of those that have vouched, and cannot alone.
     covered: BTreeSet<u64>,
@@ -66,7 +70,7 @@ impl Replicas {
         (record, last_of_former_pool): (&Record, Option<TransactionId>),
         (lifetime, now_ms): (&Lifetime, u64),
     ) -> io::Result<Self> {
-        let pool = (store.tag().into(), set_aside::marked_at(data_dir));
+        let pool = (store.tag().into(), set_aside::replaced_at(data_dir));
         let saved = file::read(data_dir);
         let has_had_no_peer = saved.is_none() && !record.has_had_peers;
         let unknown = record.has_had_peers.then_some((ANY_DIALLED, Replica { until: CURRENT, ..NEW }));
@@ -75,9 +79,11 @@ impl Replicas {
         // Without a list, only an earlier pool or its mark tells. The first review ends that if there is neither.
         if pool.0 != list.pool.0 || pool.1 > list.pool.1 || saved.is_none() && record.has_had_peers {
             list.note_loss(CURRENT);
-            // A peer that has lost its own pool since a still earlier one would have only what came later.
-            let earlier = list.marker.filter(|&it| list.is_replaced && !is_back(store, it));
-            list.marker = earlier.or(last_of_former_pool.map(|id| HalfId::of(&id))).or(list.marker);
+            // A peer that has lost its own pool meanwhile may have the end of any one of them, and nothing of the others.
+            let last = last_of_former_pool.map(|id| HalfId::of(&id));
+            let is_superseded = !list.is_replaced && last.is_some();
+            list.markers.retain(|&it| !is_superseded && Some(it) != last && !is_back(store, it));
+            list.markers.extend(last);
             // Their positions were the other pool's.
             list.replicas.values_mut().filter(|it| it.until != CURRENT).for_each(|it| it.until = 0);
             list.replicas.values_mut().filter(|it| it.confirmed != CURRENT).for_each(|it| it.confirmed = 0);
@@ -90,6 +96,7 @@ impl Replicas {
             } else {
                 SetAside::default()
             },
+            remains: list.is_replaced.then(|| Remains::look_for(data_dir, store.reader())).transpose()?,
             list,
             writer: Writer::start(data_dir)?,
             has_had_no_peer,
@@ -122,7 +129,8 @@ impl Replicas {
             store.settle_loss(&loss, true);
         }
         let (old, list) = ((self.list.found_at, self.list.is_replaced), &mut self.list);
-        if list.is_replaced && !self.earlier_pool.is_there() {
+        let left = self.remains.as_mut().map(Remains::left);
+        if list.is_replaced && (!self.earlier_pool.is_there() || left == Some(Left::Nothing)) {
             list.give_up_pool();
         }
         if let Some(loss) = loss.as_ref().filter(|it| Some(it.found_at) != list.found_at) {
@@ -154,6 +162,8 @@ impl Replicas {
         let peers =
             BTreeMap::from_iter(peers.iter().filter(|it| names_of(it).next().is_some()).map(|it| (it.link, it)));
         let mut gone = Vec::from_iter(self.links.extract_if(.., |link, _| !peers.contains_key(link)).map(|it| it.1));
+        // No peer has had what came while the node was alone.
+        let shared_before = if self.has_peers || list.reach == log_end { CURRENT } else { list.reach };
         for (&link, peer) in &peers {
             let comparison =
                 self.links.entry(link).or_insert_with(|| Comparison::new(store, log_end, now_ms, self.newest));
@@ -164,14 +174,19 @@ impl Replicas {
             comparison.names.clear();
             comparison.names.extend(names_of(peer));
             comparison.is_full = peer.is_full;
+            self.is_unsaved |= list.note_confirmed(&comparison.names, |it| it.min(shared_before));
         }
+        let has_losses = store.reader().doubted_slices().is_some();
         // One that has gone was linked for a part of the time since the last review.
         for comparison in self.links.values_mut().chain(&mut gone) {
             let (is_awaited, newest) =
                 (list.confirmed_of(comparison.names.iter().copied()) != CURRENT, comparison.newest);
-            let is_confirmed = comparison.review(store, (log_end, now_ms, self.newest), is_awaited);
-            if let Some(id) = newest.filter(|_| is_confirmed && !list.is_replaced) {
-                list.marker = Some(HalfId::of(&id));
+            // To agree with a pool that lacks something is not to have had all of it.
+            let is_confirmed =
+                comparison.review(store, (log_end, now_ms, self.newest), is_awaited) && !(is_awaited && has_losses);
+            if let Some(id) = newest.filter(|_| is_confirmed) {
+                list.markers.retain(|&it| list.is_replaced && !is_back(store, it));
+                list.markers.push(HalfId::of(&id));
                 self.is_unsaved |= id.created_ms > self.saved_marker_ms.saturating_add(self.lifetime.ttl_ms / 4);
             }
             confirmed.extend(comparison.names.iter().filter(|_| is_confirmed));
@@ -203,7 +218,9 @@ impl Replicas {
         let mut together = self.list.replicas.iter().filter(|(_, it)| it.vouches != Vouches::Not);
         let is_vouched_for = covered.into_iter().any(|name| vouches(&name) == Vouches::Alone)
             || !self.covered.is_empty() && together.all(|(name, _)| self.covered.contains(name));
-        if is_vouched_for && self.list.marker.filter(|_| self.list.is_replaced).is_none_or(|it| is_back(store, it)) {
+        let is_read = self.remains.as_mut().is_none_or(|it| it.left() > Left::Some);
+        let are_pools_back = || is_read && self.list.markers.iter().all(|&it| is_back(store, it));
+        if is_vouched_for && (!self.list.is_replaced || are_pools_back()) {
             info!("the pool has all that an earlier peer does, so its losses without IDs are no longer in doubt");
             loss.inspect(|loss| store.settle_loss(loss, is_lacking));
             self.forget_losses();
@@ -220,7 +237,7 @@ impl Replicas {
 
     fn save(&mut self) {
         if std::mem::take(&mut self.is_unsaved) {
-            self.saved_marker_ms = self.list.marker.map_or(0, |it| it.slice.start_ms());
+            self.saved_marker_ms = self.list.markers.last().map_or(0, |it| it.slice.start_ms());
             self.writer.write(self.list.clone());
         }
     }
@@ -248,5 +265,5 @@ fn names_of(peer: &LinkedPeer) -> impl Iterator<Item = u64> + Clone + use<> {
 /// Has a stopped node give up its earlier pool.
 pub(super) fn forget_losses(data_dir: &Path) -> io::Result<()> {
     let list = file::read(data_dir).filter(|list| list.is_replaced);
-    list.map_or(Ok(()), |list| file::write(data_dir, &List { is_replaced: false, marker: None, ..list }))
+    list.map_or(Ok(()), |list| file::write(data_dir, &List { is_replaced: false, markers: Vec::new(), ..list }))
 }

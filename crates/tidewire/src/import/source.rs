@@ -48,7 +48,7 @@ impl Source {
             voids,
             flaw_of_voids: flaw_of_voids.filter(|_| home.is_some()),
             former_home: around.filter(|_| is_set_aside).map(Path::to_owned),
-            pledged: around.map(|it| Pledged::read(it, export.tag(), is_set_aside)).unwrap_or_default(),
+            pledged: around.map(|it| Pledged::read_with(it, &export, is_set_aside)).transpose()?.unwrap_or_default(),
             has_foreign_records: export.has_foreign_records(),
             labels: export.labels()?,
             export,

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant, UNIX_EPOCH};
-use tidewire_protocol::{Evidence, Stray, TimeSource, Told};
+use tidewire_protocol::{Evidence, Saved, Stray, TimeSource, Told};
 use tidewire_store::{Cursor, Reached, Reader, Store, UnnamedLoss, Unread, WATERMARK};
 use tidewire_transaction::{Entry, Lifetime, Slice};
 use tracing::{error, warn};
@@ -33,7 +33,7 @@ pub(super) fn audit(
     clock: (&Lifetime, u64),
 ) -> io::Result<(Head, Book, Option<Entry>)> {
     let data_dir = &place.data_dir;
-    check_note_of_stop(data_dir, store)?;
+    check_note_of_stop(data_dir, store, clock.0)?;
     let start = Start::new(store.reader(), record, clock);
     let head = Head {
         pool_tag: store.tag(),
@@ -78,8 +78,10 @@ pub(super) fn audit(
     let witness = lacking.or(last_row.filter(is_lacking)).filter(|it| it.position >= pool.stats().damaged_before);
     let has_gone_back = is_copy || witness.is_some();
     let is_another = old.pool_tag != head.pool_tag;
-    if has_gone_back && !is_another {
-        set_aside::note_replacement(data_dir, &network_file::text_of_tag(old.pool_tag), witness)?;
+    if is_another {
+        set_aside::note_witness(data_dir, witness)?;
+    } else if has_gone_back {
+        set_aside::note_replacement(data_dir, clock.0, &network_file::text_of_tag(old.pool_tag), witness)?;
     }
 
     let is_replaced = is_another || has_gone_back;
@@ -135,6 +137,19 @@ impl Head {
     }
 }
 
+/// Of what a run of release 0.2.1 has admitted since then, its record may not say that no peer has it.
+pub(super) fn unrecorded_since_ms(
+    data_dir: &Path,
+    saved: &Saved,
+    lifetime: &Lifetime,
+    last_admitted_ms: impl FnOnce() -> u64,
+) -> Option<u64> {
+    let recorded_ms = saved.evidence.wall_ms.min(saved.went_down_ms.unwrap_or(0));
+    let was_killed = !data_dir.join(file::NAME).exists();
+    let last_ms = was_killed.then(|| last_admitted_ms().max(recorded_ms).saturating_sub(UNRECORDED_MS));
+    cut_off_since_ms(&saved.evidence, lifetime).into_iter().chain(last_ms).min()
+}
+
 /// When peers last told a run the time, if that was a while before its record. Their word lasts a lifetime and a clock's error.
 fn cut_off_since_ms(evidence: &Evidence, lifetime: &Lifetime) -> Option<u64> {
     let of_peers = evidence.testimonies.iter().filter(|it| matches!(it.source, TimeSource::Peers(..)));
@@ -144,12 +159,12 @@ fn cut_off_since_ms(evidence: &Evidence, lifetime: &Lifetime) -> Option<u64> {
 }
 
 /// In place of a pledge, a clean stop of 0.2.1 has left the pool's tag and where it ended.
-fn check_note_of_stop(data_dir: &Path, store: &Store) -> io::Result<()> {
+fn check_note_of_stop(data_dir: &Path, store: &Store, lifetime: &Lifetime) -> io::Result<()> {
     let (tag, pool) = (network_file::tag_of(store), store.reader());
     let note = fs::read_to_string(data_dir.join(file::NAME)).unwrap_or_default();
     let end = note.strip_prefix(&tag).and_then(|rest| rest.strip_suffix('\n')?.trim().parse::<Cursor>().ok());
     if end.is_some_and(|end| !pool.owns(end)) && pool.stats().damaged_files() == 0 {
-        set_aside::note_replacement(data_dir, &tag, None)?;
+        set_aside::note_replacement(data_dir, lifetime, &tag, None)?;
     }
     Ok(())
 }
@@ -188,10 +203,7 @@ impl Start {
     ) -> Book {
         let first = Stray::first_slice_of(&saved.strays);
         let mut book = first.map(|first| self.book_of_all_from(first)).unwrap_or_default();
-        let recorded_ms = saved.evidence.wall_ms.min(saved.went_down_ms.unwrap_or(0));
-        let last_ms = (!data_dir.join(file::NAME).exists())
-            .then(|| self.last_admitted_ms().max(recorded_ms).saturating_sub(UNRECORDED_MS));
-        if let Some(time_ms) = cut_off_since_ms(&saved.evidence, lifetime).into_iter().chain(last_ms).min() {
+        if let Some(time_ms) = unrecorded_since_ms(data_dir, saved, lifetime, || self.last_admitted_ms()) {
             self.pledge_all_in(&mut book, store, self.position_at(time_ms)..store.confirmed_before());
         }
         book

@@ -201,7 +201,7 @@ impl Pledge {
         let may_matter = is_first || !book.outline().vanished.is_empty() || book.sought.is_some();
         let set_aside =
             if may_matter { SetAside::find(&place.data_dir, lifetime, now_ms) } else { SetAside::default() };
-        let mut folder = DeadLetters::new(place.disk.clone(), config.max_pool_size);
+        let mut folder = DeadLetters::new((place.data_dir.clone(), place.disk.clone()), config.max_pool_size);
         folder.note_lost_unnamed(std::mem::take(&mut head.unfiled).into());
         let Place { data_dir, disk, is_apart, .. } = place;
         let shared = Arc::new(Shared {

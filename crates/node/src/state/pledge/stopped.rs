@@ -1,8 +1,9 @@
 //! The pledge as a command reads it, beside a pool that no node has open. It changes nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+use std::ops::ControlFlow;
 use std::path::Path;
+use std::{fs, io};
 use tidewire_protocol::Stray;
 use tidewire_store::{Cursor, Export, Flaw, ReadOnly, Unread};
 use tidewire_transaction::{Entry, Slice, TransactionId};
@@ -11,6 +12,7 @@ use super::book::{Book, Loss, NO_SLICE, Row};
 use super::file::{self, Found, Head, NAME};
 use super::{Held, Place, audit};
 use crate::state::{Record, network_file, set_aside};
+use crate::{SystemClock, WallClock};
 
 /// What a folder says of one of its pools: which transactions no peer is known to hold, and which the pool must have.
 ///
@@ -54,6 +56,28 @@ impl Pledged {
             }
             Found::Intact(head, book) => Self::of_present_pool(data_dir, &head, &book),
         }
+    }
+
+    /// The same for all that a start would pledge. If the folder is of release 0.2.1, that takes a reading of the pool.
+    pub fn read_with(data_dir: &Path, pool: &Export, is_set_aside: bool) -> io::Result<Self> {
+        let mut pledged = Self::read(data_dir, pool.tag(), is_set_aside);
+        let lifetimes = network_file::recorded(&pool.labels()?, Some(data_dir)).into_iter().map(|it| it.1);
+        let lifetime = lifetimes.max_by_key(|it| it.expires_at_ms(0)).unwrap_or_default();
+        let (record, _) = Record::load(data_dir, &lifetime, SystemClock.unix_ms());
+        let found = file::read(&ReadOnly::unlocked(data_dir), record.has_had_a_pledge());
+        if matches!(found, Found::Nothing) && record.has_had_peers && !is_set_aside {
+            // For each slice of time, the first position that was admitted in it.
+            let mut firsts = BTreeMap::new();
+            pool.read_in_detail(|it| {
+                firsts.entry(Slice::containing(it.admitted_at_ms)).or_insert(it.position);
+                ControlFlow::Continue(())
+            });
+            let last_ms = || firsts.last_key_value().map_or(0, |(slice, _)| slice.start_ms());
+            let since_ms = audit::unrecorded_since_ms(data_dir, &record.saved, &lifetime, last_ms);
+            let first = since_ms.and_then(|ms| firsts.range(Slice::containing(ms)..).map(|(_, &it)| it).min());
+            pledged.ranges.extend(first.map(|first| (first..u64::MAX, Slice(0)..NO_SLICE)));
+        }
+        Ok(pledged)
     }
 
     fn all_from(first: Slice) -> Self {
@@ -136,7 +160,11 @@ impl Pledged {
             pool.has_cleared_away(Unread { after: position.saturating_sub(1), admitted_from_ms: 0, stamped_from })
         };
         let damaged_before = pool.damaged_before();
-        let end = self.unmet_end.map(|position| (Slice(0), (position, Need::Last)));
+        // A run that has admitted nothing ends just before its own segment.
+        let end = self
+            .unmet_end
+            .filter(|&it| !pool.has_segment_beyond(it))
+            .map(|position| (Slice(0), (position, Need::Last)));
         let unmet = self.unmet.iter().map(|(id, need)| (id.slice(), *need)).chain(end);
         let flaws = unmet.filter_map(|(slice, (position, need))| match need {
             Need::Missed => Some(Flaw::Missed),

@@ -28,11 +28,11 @@ fn parse(text: &str) -> Option<List> {
     let numbers = |line: &str| line.split(' ').map(|it| u64::from_str_radix(it, 16).ok()).collect::<Option<Vec<_>>>();
     let mut lines = text.lines().map(numbers);
     let own = lines.next()??;
-    let [tag, marked_at, is_replaced, is_damaged, found_at, reach, missed_before_ms, ref marker @ ..] = own[..] else {
+    let [tag, marked_at, is_replaced, is_damaged, found_at, reach, missed_before_ms, ref markers @ ..] = own[..] else {
         return None;
     };
-    let marker =
-        <[u64; 2]>::try_from(marker).ok().map(|it| HalfId { slice: Slice(it[0]), prefix: it[1].to_be_bytes() });
+    let marker = |&[slice, prefix]: &[u64; 2]| HalfId { slice: Slice(slice), prefix: prefix.to_be_bytes() };
+    let markers = markers.as_chunks().0.iter().map(marker).collect();
     let replica = |line: Option<Vec<u64>>| {
         let [name, until, confirmed, vouches] = line?.try_into().ok()?;
         let vouches = [Vouches::Not, Vouches::Alone, Vouches::Together].into_iter().find(|&it| it as u64 == vouches)?;
@@ -40,15 +40,15 @@ fn parse(text: &str) -> Option<List> {
     };
     let (replicas, found_at) = (lines.map(replica).collect::<Option<_>>()?, (is_damaged == 1).then_some(found_at));
     let (pool, is_replaced) = ((tag, marked_at), is_replaced == 1);
-    Some(List { pool, is_replaced, marker, found_at, reach, missed_before_ms, replicas })
+    Some(List { pool, is_replaced, markers, found_at, reach, missed_before_ms, replicas })
 }
 
 pub(super) fn write(data_dir: &Path, list: &List) -> io::Result<()> {
-    let &List { pool, is_replaced, marker, found_at, reach, missed_before_ms, ref replicas } = list;
+    let &List { pool, is_replaced, ref markers, found_at, reach, missed_before_ms, ref replicas } = list;
     let line = |numbers: &[u64]| Vec::from_iter(numbers.iter().map(|it| format!("{it:x}"))).join(" ") + "\n";
     let mut own = vec![pool.0, pool.1, is_replaced.into(), found_at.is_some().into(), found_at.unwrap_or(0), reach];
     own.push(missed_before_ms);
-    own.extend(marker.iter().flat_map(|it| [it.slice.0, u64::from_be_bytes(it.prefix)]));
+    own.extend(markers.iter().flat_map(|it| [it.slice.0, u64::from_be_bytes(it.prefix)]));
     let rest = replicas.iter().map(|(&name, it)| line(&[name, it.until, it.confirmed, it.vouches as u64]));
     small_file::replace(
         &data_dir.join(NAME),

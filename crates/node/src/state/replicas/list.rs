@@ -12,12 +12,12 @@ pub(super) const CURRENT: u64 = u64::MAX;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct List {
-    /// The pool's tag, and when it was last marked as having vanished.
+    /// The pool's tag, and when one was last [replaced](super::set_aside::replaced_at).
     pub pool: (u64, u64),
     /// The pool has taken the place of another, and may lack something of that.
     pub is_replaced: bool,
-    /// One that a replica has had, and as late a one as is known. It stays that of the other pool while that is in doubt.
-    pub marker: Option<HalfId>,
+    /// One that a replica has had, and as late a one as is known. While pools are in doubt, one of each of those comes first.
+    pub markers: Vec<HalfId>,
     /// Where the last unproven damage was found.
     pub found_at: Option<u64>,
     /// Where the log ended when the node last had a peer.
@@ -49,7 +49,7 @@ pub(super) enum Vouches {
 
 impl List {
     pub fn give_up_pool(&mut self) {
-        (self.is_replaced, self.marker) = (false, None);
+        (self.is_replaced, self.markers) = (false, Vec::new());
     }
 
     /// How far a peer with these names is confirmed, if it is current.

@@ -1,4 +1,5 @@
 use std::fs;
+use std::time::Duration;
 use tempfile::TempDir;
 use tidewire_transaction::Transaction;
 
@@ -72,6 +73,23 @@ fn peer(name: u64) -> LinkedPeer {
     LinkedPeer { link, folder, pseudonym: None, is_dialled: true, is_full: false, is_covered: true }
 }
 
+fn move_aside(folder: &Path) {
+    fs::rename(folder.join(POOL_FOLDER), folder.join("pool.1")).unwrap();
+}
+
+fn vanish(folder: &Path) {
+    fs::remove_dir_all(folder.join(POOL_FOLDER)).unwrap();
+    fs::write(folder.join(set_aside::MARK), "").unwrap();
+}
+
+/// After a pool has been replaced, which happens at the real time.
+fn is_doubted(run: &mut Run, names: &[u64]) -> bool {
+    run.replicas.review_losses(&run.store, 0);
+    run.replicas.end_doubt(&Vec::from_iter(names.iter().copied().map(peer)), &run.store, None, false);
+    run.replicas.review_losses(&run.store, 0);
+    !run.replicas.doubt().is_empty()
+}
+
 fn cut_the_log(folder: &Path) {
     let files = fs::read_dir(folder.join(POOL_FOLDER)).unwrap().map(|it| it.unwrap().path());
     let segment = files.filter(|it| it.extension().is_some_and(|it| it == "segment")).min().unwrap();
@@ -109,21 +127,25 @@ fn nor_does_one_that_was_linked_and_had_yet_to_get_the_pool() {
 
 /// W1503
 #[test]
-fn a_pool_that_was_moved_aside_is_in_doubt_until_a_replica_is_covered_or_the_operator_gives_it_up() {
-    let move_aside = |folder: &Path| fs::rename(folder.join(POOL_FOLDER), folder.join("pool.1")).unwrap();
-    let mut run = Run::fed_by(OLD).restart(move_aside).restart(|_| {});
-    // That pool has been moved at the real time.
-    let is_doubted = |run: &mut Run, names: &[u64]| {
-        run.replicas.review_losses(&run.store, 0);
-        run.replicas.end_doubt(&Vec::from_iter(names.iter().copied().map(peer)), &run.store, None, false);
-        run.replicas.review_losses(&run.store, 0);
-        !run.replicas.doubt().is_empty()
-    };
+fn a_pool_that_has_vanished_is_in_doubt_until_a_replica_is_covered_or_the_operator_gives_it_up() {
+    let mut run = Run::fed_by(OLD).restart(vanish).restart(|_| {});
     assert!(is_doubted(&mut run, &[OTHER]) && !is_doubted(&mut run, &[OLD]));
     assert!(!is_doubted(&mut run.restart(|_| {}), &[]));
 
     let run = Run::fed_by(OLD).restart(move_aside);
     assert!(!is_doubted(&mut run.restart(|folder| forget_losses(folder).unwrap()), &[]));
+}
+
+/// W2027 and T1862.
+#[test]
+fn no_peer_vouches_for_what_remains_in_a_pool_that_is_aside_and_none_has_to_once_that_is_back() {
+    let mut run = Run::fed_by(OLD).restart(move_aside);
+    run.admit(1..100);
+    std::thread::sleep(Duration::from_millis(200));
+    assert!(is_doubted(&mut run, &[OLD]));
+    run.admit(0..1);
+    let has_ended = |_| (std::thread::sleep(Duration::from_millis(10)), !is_doubted(&mut run, &[])).1;
+    assert!((0..6000).any(has_ended));
 }
 
 #[test]
@@ -173,32 +195,35 @@ fn no_replica_vouches_for_a_whole_pool_until_the_last_that_it_had_is_back() {
         run.tick(&[OLD]);
         let Run { replicas, store, folder, .. } = run;
         drop((replicas, store));
-        fs::rename(folder.path().join(POOL_FOLDER), folder.path().join("pool.1")).unwrap();
+        vanish(folder.path());
         let mut run = Run::open_after(folder, is_from_pledge.then_some(*last.id())).restart(|_| {});
         is_back.then(|| run.store.insert(&last, NOW_MS));
-        // That pool has been moved at the real time.
+        // That pool has vanished at the real time.
         run.replicas.review_losses(&run.store, 0);
         run.replicas.end_doubt(&[peer(OLD)], &run.store, None, false);
         assert_eq!(run.replicas.list.is_replaced, !is_back);
     }
 }
 
-/// W1861.
+/// W1861 and W2020.
 #[test]
-fn the_last_of_a_second_lost_pool_does_not_stand_for_the_first() {
+fn the_last_of_one_lost_pool_does_not_stand_for_another() {
     let [first, second] = [&b"first"[..], b"second"].map(|it| Transaction::new(NOW_MS, &[], it).unwrap());
-    let mut run = Run::fed_by(OLD);
-    for (name, last) in [("pool.1", &first), ("pool.2", &second)] {
-        let Run { replicas, store, folder, .. } = run;
-        drop((replicas, store));
-        fs::rename(folder.path().join(POOL_FOLDER), folder.path().join(name)).unwrap();
-        run = Run::open_after(folder, Some(*last.id()));
-    }
-    for (back, is_in_doubt) in [(&second, true), (&first, false)] {
-        run.store.insert(back, NOW_MS);
-        run.replicas.review_losses(&run.store, 0);
-        run.replicas.end_doubt(&[peer(OLD)], &run.store, None, false);
-        assert_eq!(run.replicas.list.is_replaced, is_in_doubt);
+    for order in [[&second, &first], [&first, &second]] {
+        let mut run = Run::fed_by(OLD);
+        for last in [&first, &second] {
+            let Run { replicas, store, folder, .. } = run;
+            drop((replicas, store));
+            vanish(folder.path());
+            run = Run::open_after(folder, Some(*last.id()));
+        }
+        let mut run = run.restart(|_| {});
+        for (back, is_in_doubt) in order.into_iter().zip([true, false]) {
+            run.store.insert(back, NOW_MS);
+            run.replicas.review_losses(&run.store, 0);
+            run.replicas.end_doubt(&[peer(OLD)], &run.store, None, false);
+            assert_eq!(run.replicas.list.is_replaced, is_in_doubt);
+        }
     }
 }
 
