@@ -77,6 +77,6 @@ While its pool is in doubt, a node compares all of it with each peer once.
 ## What is left
 
 - A replica that is linked at a crash is taken to have what had come. If it had just fallen behind, and every other holder has gone, it vouches for what it never had (W1803). So does one whose whole folder has gone back (W473).
-- A folder of an earlier release has no list, nor has one whose list is damaged. Any peer that the node dials counts then. A listener that dials nobody has no replica for a loss that its first start finds.
+- A folder of an earlier release has no list, nor has one whose list is damaged. So there is no replica for a loss that its first start finds. To count any peer that it dials was a wrong answer (W2033).
 - Two nodes that both have such a loss in the same stamps cannot vouch for each other. Without a third they refuse until expiry or `forget missing` (T1507).
 - The watermark is not synced for what peers have sent, until a client needs that. So after a loss of power, damage to those last records passes for a torn end, and leaves no doubt.

@@ -1,7 +1,7 @@
 # T1507: no replica can vouch for a loss that is back
 
 - **Kind:** `not_ready` without need
-- **Summary:** After a crash and damage to its newest segment, a node and its peers refuse 404s and digests until expiry if all its earlier peers are gone or have such a loss too, or if it lost power within 2 s of an OK, even if all has come back. `tidewire forget missing` ends that.
+- **Summary:** After a crash and damage to its newest segment, a node and its peers refuse 404s and digests until expiry if all its earlier peers are gone or have such a loss too, if it lost power within 2 s of an OK, or if it has just been upgraded, even if all has come back. `tidewire forget missing` ends that.
 - **State:** open. It is the price of [W1500](../closed/W1500-damage-to-the-newest-segment-is-denied.md): release 0.3.0 answered there, rightly or not.
 - **Found by:** reading that fix for its limits.
 - **How it showed:** Both nodes of a network were killed, and each lost another record. Both held all 101 again, and neither gave a digest in 20 s.

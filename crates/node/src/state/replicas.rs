@@ -7,7 +7,7 @@
 //! A peer is *confirmed* once comparisons show that it has all that the pool had when they linked. It stays *current* until
 //! the log grows while it is away and another peer is linked. What the node accepts with no peer, its [pledge](super::pledge) answers for.
 //!
-//! One that is new, full or behind, or has left before comparisons had confirmed the last that came, may lack something. It can vouch only together with all
+//! One that is new, full or behind, or whose link or run has ended before comparisons had confirmed the last that came, may lack something. It can vouch only together with all
 //! that were linked since. And none vouches for a whole pool until a *marker* from the end of that is back, since it may have lost its own.
 //! Nor while anything [remains] in a pool that is aside. If all of a sound one is back, none has to.
 
@@ -37,8 +37,8 @@ use remains::{Left, Remains};
 
 /// A linked peer that no comparisons have confirmed for so long is behind.
 const CONFIRMED_WITHIN_MS: u64 = 30_000;
-/// Stands for every peer that the node dials, in a folder from a release that kept no list.
-const ANY_DIALLED: u64 = 0;
+/// Stands for the peers from before the list, as in a folder of a release that kept none. So it never vouches.
+const UNLISTED: u64 = 0;
 
 pub(crate) struct Replicas {
     list: List,
@@ -73,7 +73,7 @@ impl Replicas {
         let pool = (store.tag().into(), set_aside::replaced_at(data_dir));
         let saved = file::read(data_dir);
         let has_had_no_peer = saved.is_none() && !record.has_had_peers;
-        let unknown = record.has_had_peers.then_some((ANY_DIALLED, Replica { until: CURRENT, ..NEW }));
+        let unknown = record.has_had_peers.then_some((UNLISTED, Replica { until: CURRENT, ..NEW }));
         let mut list =
             saved.clone().unwrap_or_else(|| List { pool, replicas: unknown.into_iter().collect(), ..List::default() });
         // Without a list, only an earlier pool or its mark tells. The first review ends that if there is neither.
@@ -133,11 +133,13 @@ impl Replicas {
         if list.is_replaced && (!self.earlier_pool.is_there() || left == Some(Left::Nothing)) {
             list.give_up_pool();
         }
-        if let Some(loss) = loss.as_ref().filter(|it| Some(it.found_at) != list.found_at) {
+        // A node that admits nothing finds each loss at the same position.
+        let found_at = loss.as_ref().map(|it| it.found_at.wrapping_add(it.positions.end));
+        if let Some(loss) = loss.as_ref().filter(|_| found_at != list.found_at) {
             list.note_loss(loss.positions.end);
             self.covered.clear();
         }
-        list.found_at = loss.as_ref().map(|it| it.found_at);
+        list.found_at = found_at;
         self.is_unsaved |= old != (list.found_at, list.is_replaced);
 
         let replaced_before_ms = if list.is_replaced { self.earlier_pool.unproven_before_ms(now_ms) } else { 0 };
@@ -212,8 +214,7 @@ impl Replicas {
             return self.covered.clear();
         }
         let vouches = |name: &u64| self.list.replicas.get(name).map_or(Vouches::Not, |it| it.vouches);
-        let names = |it: &LinkedPeer| names_of(it).chain(it.is_dialled.then_some(ANY_DIALLED));
-        let covered = peers.iter().filter(|it| it.is_covered).flat_map(names);
+        let covered = peers.iter().filter(|it| it.is_covered).flat_map(names_of);
         self.covered.extend(covered.clone().filter(|name| vouches(name) == Vouches::Together));
         let mut together = self.list.replicas.iter().filter(|(_, it)| it.vouches != Vouches::Not);
         let is_vouched_for = covered.into_iter().any(|name| vouches(&name) == Vouches::Alone)
@@ -245,6 +246,9 @@ impl Replicas {
 
 impl Drop for Replicas {
     fn drop(&mut self) {
+        for unsure in self.links.values().filter(|it| it.confirmed < self.list.reach).collect::<Vec<_>>() {
+            self.list.note_confirmed(&unsure.names, |it| it.min(unsure.confirmed));
+        }
         self.is_unsaved |= self.has_peers;
         self.save();
     }
@@ -259,7 +263,7 @@ fn is_back(store: &Store, HalfId { slice, prefix }: HalfId) -> bool {
 /// That of its folder if it listens, and its pseudonym if it has dialled. Unlike its key, both outlast a restart.
 fn names_of(peer: &LinkedPeer) -> impl Iterator<Item = u64> + Clone + use<> {
     let pseudonym = peer.pseudonym.map(|it| u128::from_le_bytes(it.0) as u64);
-    peer.folder.into_iter().chain(pseudonym).filter(|&name| name != ANY_DIALLED)
+    peer.folder.into_iter().chain(pseudonym).filter(|&name| name != UNLISTED)
 }
 
 /// Has a stopped node give up its earlier pool.

@@ -20,8 +20,6 @@ pub struct LinkedPeer {
     pub folder: Option<u64>,
     /// What it calls itself, if it has dialled.
     pub pseudonym: Option<Pseudonym>,
-    /// The node has dialled it.
-    pub is_dialled: bool,
     /// It has said that it takes nothing more.
     pub is_full: bool,
     /// The node has all that it held after the last start or damage, and it doubts none of the stamps that were asked about.
@@ -34,7 +32,6 @@ impl Readiness {
             link,
             folder: it.identity.run.map(|run| run.folder),
             pseudonym: it.identity.pseudonym,
-            is_dialled: it.is_outbound,
             is_full: links.get(link).is_some_and(|peer| peer.is_full()),
             is_covered: it.cover.is_as_of(self.returned.0.max(it.word.readable_from))
                 && !(self.refuted_lag.is_some() || it.is_outvoted || meets(it.word.unread(), stamps)),

@@ -72,12 +72,15 @@ pub(super) fn audit(
     let is_copy =
         may_lag && is_same_file && old.identities[1] != head.identities[1] && pool.stats().damaged_files() == 0;
     let is_lacking = |entry: &Entry| look_up(pool, entry).is_none() && !has_expired(pool, entry);
-    let lacking = old.last.filter(is_lacking);
     // The last may have expired before others.
     let last_row = book.rows.iter().filter(|row| row.loss.is_none()).map(|row| row.entry).max_by_key(|it| it.position);
-    let witness = lacking.or(last_row.filter(is_lacking)).filter(|it| it.position >= pool.stats().damaged_before);
-    let has_gone_back = is_copy || witness.is_some();
-    let is_another = old.pool_tag != head.pool_tag;
+    let witness = old
+        .last
+        .iter()
+        .chain(&last_row)
+        .copied()
+        .find(|it| is_lacking(it) && it.position >= pool.stats().damaged_before);
+    let (has_gone_back, is_another) = (is_copy || witness.is_some(), old.pool_tag != head.pool_tag);
     if is_another {
         set_aside::note_witness(data_dir, witness)?;
     } else if has_gone_back {
@@ -102,7 +105,8 @@ pub(super) fn audit(
         }
     }
     book.tidy(Slice(0));
-    let last = old.last.filter(|_| !is_replaced && lacking.is_none());
+    // If damage has taken it, it still shows how far the log has reached.
+    let last = old.last.filter(|_| !is_replaced);
     // Release 0.3.0 let the pool delete ahead of the pledge's sync, as a network of one still does.
     let unfiled = old.unfiled + if old.boot.is_some() && record.has_had_peers { deleted } else { 0 };
     // A pool that has gone back unnoticed goes on from an earlier position.

@@ -19,7 +19,7 @@ pub(super) fn read(data_dir: &Path) -> Option<List> {
     let path = data_dir.join(NAME);
     let list = second_copy::read_if_intact(&path).and_then(|text| parse(&text));
     if list.is_none() && path.exists() {
-        error!("`{NAME}` is damaged, so any peer that the node dials counts as having had its pool");
+        error!("`{NAME}` is damaged, so no peer is known to have had the pool");
     }
     list
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use tidewire_protocol::wire::HalfId;
 
-use super::ANY_DIALLED;
+use super::UNLISTED;
 
 /// Those that left first make room.
 const REPLICAS_MAX: usize = 1024;
@@ -18,7 +18,7 @@ pub(super) struct List {
     pub is_replaced: bool,
     /// One that a replica has had, and as late a one as is known. While pools are in doubt, one of each of those comes first.
     pub markers: Vec<HalfId>,
-    /// Where the last unproven damage was found.
+    /// Where the last unproven damage was found, plus where it ends. That only tells it from the next.
     pub found_at: Option<u64>,
     /// Where the log ended when the node last had a peer.
     pub reach: u64,
@@ -67,7 +67,7 @@ impl List {
         for (&name, it) in &mut self.replicas {
             it.vouches = match it.until.min(it.confirmed) >= end {
                 true if is_first || it.vouches == Vouches::Alone => Vouches::Alone,
-                false if it.until > unsure_from || name == ANY_DIALLED && unsure_from == 0 => Vouches::Together,
+                false if it.until > unsure_from || name == UNLISTED && unsure_from == 0 => Vouches::Together,
                 _ => Vouches::Not,
             };
         }

@@ -70,7 +70,7 @@ impl Run {
 
 fn peer(name: u64) -> LinkedPeer {
     let (link, folder) = (LinkId(name), Some(name));
-    LinkedPeer { link, folder, pseudonym: None, is_dialled: true, is_full: false, is_covered: true }
+    LinkedPeer { link, folder, pseudonym: None, is_full: false, is_covered: true }
 }
 
 fn move_aside(folder: &Path) {
