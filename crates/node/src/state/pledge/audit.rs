@@ -71,15 +71,7 @@ pub(super) fn audit(
     // A copy that has taken the pool's place may be from any moment of that lag.
     let is_copy =
         may_lag && is_same_file && old.identities[1] != head.identities[1] && pool.stats().damaged_files() == 0;
-    let is_lacking = |entry: &Entry| look_up(pool, entry).is_none() && !has_expired(pool, entry);
-    // The last may have expired before others.
-    let last_row = book.rows.iter().filter(|row| row.loss.is_none()).map(|row| row.entry).max_by_key(|it| it.position);
-    let witness = old
-        .last
-        .iter()
-        .chain(&last_row)
-        .copied()
-        .find(|it| is_lacking(it) && it.position >= pool.stats().damaged_before);
+    let witness = witness_against(pool, &old, &book);
     let (has_gone_back, is_another) = (is_copy || witness.is_some(), old.pool_tag != head.pool_tag);
     if is_another {
         set_aside::note_witness(data_dir, witness)?;
@@ -114,6 +106,14 @@ pub(super) fn audit(
     let has_imported = old.has_imported && !is_replaced;
     let head = Head { last, filed_before: old.filed_before, unfiled, has_imported, held: held.collect(), ..head };
     Ok((head, book, marker))
+}
+
+/// Something that the last run has had in its pool, and whose absence neither expiry nor damage explains.
+fn witness_against(pool: &Reader, old: &Head, book: &Book) -> Option<Entry> {
+    // The last may have expired before others.
+    let last_row = book.rows.iter().filter(|row| row.loss.is_none()).map(|row| row.entry).max_by_key(|it| it.position);
+    let is_lacking = |entry: &Entry| look_up(pool, entry).is_none() && !has_expired(pool, entry);
+    old.last.into_iter().chain(last_row).find(|it| is_lacking(it) && it.position >= pool.stats().damaged_before)
 }
 
 impl Head {
