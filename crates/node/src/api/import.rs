@@ -14,7 +14,7 @@ use super::answer::{Binary, JSON, Problem, respond, to_json};
 use super::batch::BATCH_MEMBERS_MAX;
 use super::operator::Operator;
 use super::submit::{Options, Results, Submitter, receive, respond_with};
-use super::{Api, Query, Shared, unless_stalled};
+use super::{Api, Query, Shared};
 use crate::driver::{Request, Synced};
 use crate::limiter::{Client, Purpose};
 
@@ -104,7 +104,8 @@ pub(super) async fn lacking(
     let (mut awaited, is_listing) = (Vec::new(), runs.is_empty());
     if is_listing {
         let listed = ids.iter().enumerate().map(|(place, id)| (*id, is_delivered(place))).collect();
-        unless_stalled(api.tell(Request::List(listed))).await?;
+        // The batch that follows takes another way to the driver, and must not come first.
+        api.ask(|reply| Request::List(listed, reply)).await?;
     } else {
         awaited = api.ask(|reply| Request::Imported(runs, ids.clone(), reply)).await?;
     }

@@ -23,6 +23,12 @@ impl Folder {
         write().inspect_err(|_| _ = self.remove(OF_LOSSES))
     }
 
+    /// For a disk without room for the list. An empty file takes none, and counts as a damaged one, which may have listed anything.
+    pub fn spoil_lost(&self) -> io::Result<()> {
+        self.disk().create(OF_LOSSES)?;
+        self.disk().rename(OF_LOSSES, LOST)
+    }
+
     /// Less what has come since it was saved, as far as the counts of the slices show that.
     pub fn saved_lost(&self, found_at: u64, held_in: impl Fn(Slice) -> u64) -> Option<Lost> {
         read_small(self.disk(), LOST).map(|bytes| Lost::decode(self.checksum(0), &bytes, found_at, held_in))
