@@ -99,7 +99,8 @@ pub(crate) fn adopt(config: &Config, store: Store, now_ms: u64) -> Result<Adopti
     let store = &mut store.salvage_by(rule).map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
     let lifetime = config.relay.lifetime;
     let floor_at = |time_ms| Slice::containing(lifetime.oldest_alive_ms(time_ms));
-    let (Record { saved, .. }, _) = Record::load(&config.data_dir, &lifetime, now_ms);
+    let (Record { saved, has_had_peers, .. }, _) = Record::load(&config.data_dir, &lifetime, now_ms);
+    let letters_before = if has_had_peers { super::Pledged::letters_before(&config.data_dir) } else { Slice(0) };
     let sure_ms = time::earliest_ms(&saved).map(|time_ms| time_ms.min(now_ms));
     let is_lifetime_new = changes.0.iter().any(|change| [TTL, MAX_CLOCK_ERROR].contains(&change.setting));
     // Peers whose clocks are behind can still pull what has just expired.
@@ -118,6 +119,9 @@ pub(crate) fn adopt(config: &Config, store: Store, now_ms: u64) -> Result<Adopti
             check(config, &transaction).map_err(unfit)?;
             let floor = floor_at(sure_ms.unwrap_or(admitted_at_ms.min(now_ms)));
             if is_lifetime_new && transaction.id().slice() >= floor {
+                if transaction.id().slice() < letters_before {
+                    return Err(unfit("it has expired, and may have been paid again as a dead letter".into()));
+                }
                 check_parents(store, &transaction, floor).map_err(unfit)?;
             }
         }

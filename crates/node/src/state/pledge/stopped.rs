@@ -80,6 +80,14 @@ impl Pledged {
         Ok(pledged)
     }
 
+    /// All the dead letters that a folder has ever had were stamped before this slice.
+    pub(crate) fn letters_before(data_dir: &Path) -> Slice {
+        match file::read(&ReadOnly::unlocked(data_dir), false) {
+            Found::Intact(head, _) => head.filed_before,
+            Found::Damaged | Found::Nothing => Slice(0),
+        }
+    }
+
     fn all_from(first: Slice) -> Self {
         Self { ranges: vec![(0..u64::MAX, first..NO_SLICE)], ..Self::default() }
     }

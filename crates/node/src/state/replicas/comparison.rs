@@ -44,6 +44,10 @@ impl Comparison {
     pub fn review(&mut self, store: &Store, present: (u64, u64, Option<TransactionId>), is_awaited: bool) -> bool {
         let (log_end, now_ms, newest) = present;
         let holds_any = |gap: Range<Slice>| store.first_slice_from(gap.start).is_some_and(|it| it < gap.end);
+        // A peer whose disk is full also agrees in what it has only in memory.
+        if self.is_full {
+            self.agreed.clear();
+        }
         let has_ended = (std::mem::take(&mut self.has_news) || is_awaited)
             && !self.agreed.gaps(&(Slice(0)..self.ends.1)).any(holds_any);
         if has_ended {
