@@ -8,7 +8,7 @@ use crate::context::work::price;
 use crate::holdings::{Holdings, STUFFED_FROM, subset};
 use crate::pull::responder;
 use crate::reconcile;
-use crate::wire::{Check, Describe, Described, Outcome, Parts, Pull};
+use crate::wire::{Check, Describe, Described, Outcome, ParityQuery, Parts, Pull, Statement};
 use crate::{Instant, LinkId, Pool, Salt, SliceRange};
 
 /// How many of the IDs that it is waiting for a node tells a peer that is about to give a digest. Any more are told as counts.
@@ -45,6 +45,18 @@ impl Checks {
         }
         while answer.parts.pop_if(|it| *it == Parts::Refused).is_some() {}
         answer
+    }
+
+    /// Only a node that rests gives one. Its peer asks again after a refusal.
+    pub(super) fn answer_restate(
+        &mut self,
+        node: &mut Node<impl Pool>,
+        link: LinkId,
+        query: ParityQuery,
+        room: usize,
+    ) -> Option<Statement> {
+        (node.links.rest.is_on && (query.groups - 1) * size_of::<u128>() <= room).then_some(())?;
+        self.paid(node.context.now, link, node.holdings, |it| super::state_all(it, query))
     }
 
     /// What the node knows at first hand to exist and lacks, in about so many bytes. A stranger's word goes no further.

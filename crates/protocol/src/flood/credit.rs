@@ -17,6 +17,8 @@ use crate::{Event, Instant, LinkId, Message};
 pub(super) const CREDIT_FLOOR: usize = 128;
 /// What a listener grants to whoever dials it. Most origins submit too seldom to have earned any.
 const FIRST_CREDIT: u64 = 4;
+/// A peer that has [rested](crate::links) may push so many beyond its credit. It would read the requests for its last submissions too late.
+pub(super) const OVERDRAFT: u64 = 4096;
 /// One push in so many may be wasted, which costs about as much as announcing them all would.
 const WASTE_RATIO: f64 = 256.0;
 /// And so many at once.
@@ -57,6 +59,7 @@ struct Account {
     granted: u64,
     /// What is in flight may rest on a grant that has since been taken back.
     most_granted: u64,
+    overdraft: u64,
     waste: f64,
     suspensions: u32,
     suspended_until: Instant,
@@ -78,12 +81,18 @@ impl Credit {
         context.send(link, Message::Ack { credit: FIRST_CREDIT, receipts: Vec::new() });
     }
 
+    pub fn allow_overdraft(&mut self, link: LinkId) {
+        self.links.entry(link).or_default().overdraft = OVERDRAFT;
+    }
+
     /// A peer has pushed so many.
     pub fn pushed(&mut self, now: Instant, link: LinkId, count: usize) -> Result<(), Violation> {
         let account = self.links.entry(link).or_default();
         (account.received, account.pushed_at) = (account.received + count as u64, now);
         account.waste = (account.waste - count as f64 / WASTE_RATIO).max(0.0);
-        (account.received <= account.most_granted).then_some(()).ok_or(Violation("a push without credit"))
+        (account.received <= account.most_granted + account.overdraft)
+            .then_some(())
+            .ok_or(Violation("a push without credit"))
     }
 
     /// So many of them were of no use.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidewire_transaction::{Entry, Slice};
 
 use super::SeenIndex;
+use super::credit::OVERDRAFT;
 use crate::context::{Context, Violation};
 use crate::measure::Rate;
 use crate::types::link_map::LinkMap;
@@ -64,6 +65,7 @@ struct Outlet {
     first: u16,
     pushed: u64,
     credit: u64,
+    overdraft: u64,
     /// The bytes of the bodies that it has been given.
     given: Rate<LOADED_FOR_MS>,
 }
@@ -91,7 +93,11 @@ impl Outbox {
         let outlet = self.links.entry(link).or_default();
         let announced =
             |at, indices| Announced { at, batch: batch.clone(), indices, more_bits, is_repeat: false, receipt };
-        let credit = if may_push { outlet.credit.saturating_sub(outlet.pushed) as usize } else { 0 };
+        let credit = if may_push {
+            outlet.credit.saturating_add(outlet.overdraft).saturating_sub(outlet.pushed) as usize
+        } else {
+            0
+        };
         // A receipt is for a whole batch, so that goes one way or the other.
         let is_whole = || credit >= indices.len() && indices.iter().all(|&at| batch[usize::from(at)].may_push);
         if credit > 0 && (receipt.is_none() || is_whole()) {
@@ -161,6 +167,11 @@ impl Outbox {
 
     pub fn grant(&mut self, link: LinkId, credit: u64) {
         self.links.entry(link).or_default().credit = credit;
+    }
+
+    /// Whether what is sent now may go beyond the credit.
+    pub fn overdraw(&mut self, link: LinkId, may: bool) {
+        self.links.entry(link).or_default().overdraft = if may { OVERDRAFT } else { 0 };
     }
 
     pub fn tick(&mut self, now: Instant, is_uplink_thin: bool, grace: Duration) {

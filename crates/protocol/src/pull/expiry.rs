@@ -30,6 +30,13 @@ pub(crate) fn expiry_margin(context: &Context, holdings: &Holdings<impl Pool>, p
     expired_at(context, peer).saturating_sub(grace_ms / Slice::MS) + round_trip.min(BUCKET)
 }
 
+/// What is about to expire at either end would differ for no reason.
+pub(crate) fn first_compared(context: &Context, holdings: &Holdings<impl Pool>, peer: &Peer) -> Slice {
+    let margin = expiry_margin(context, holdings, peer);
+    let margin = if context.now < holdings.orphans.races_expiry_until { margin } else { margin + BUCKET };
+    Slice((holdings.span().start.0 + margin) / BUCKET * BUCKET)
+}
+
 /// The last slice that is pulled from a peer, which its orphans may limit. What an outbound one is about to lose cannot wait.
 pub(crate) fn last_to_pull(context: &Context, holdings: &Holdings<impl Pool>, (link, peer): (LinkId, &Peer)) -> Slice {
     let cannot_wait = if peer.is_outbound() { expiring_end(context, holdings, peer) } else { Slice(0) };

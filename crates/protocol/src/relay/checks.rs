@@ -16,7 +16,11 @@ impl<P: Pool> Relay<P> {
         let is_thin = !self.has_uplink_for(link) || is_limited && matches!(check, Check::Name(_));
         let room = self.context.room_for_checks().min(if is_thin { THIN_ROOM } else { usize::MAX });
         let parties = &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
-        self.repair.receive_check(parties, link, check, room)
+        let is_statement = matches!(check, Check::Statement(_));
+        self.repair.receive_check(parties, link, check, room)?;
+        // Its next message may show more.
+        is_statement.then(|| self.release_one());
+        Ok(())
     }
 
     /// A range is compared once peers have said that they are sure of it.

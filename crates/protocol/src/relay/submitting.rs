@@ -35,8 +35,7 @@ impl<P: Pool> Relay<P> {
         let (now, size, overload) = (self.context.now, transaction.size(), self.overload());
         // A repeat is a promise too, and may be of what a peer has sent since the comparisons.
         self.repair.handover.begin_again(now);
-        let busy = intake::refusal(&self.clock, &self.holdings, Terms::Client)
-            .or(overload.filter(|_| !self.shares.may_overdraw(now, size)));
+        let busy = self.refusal().or(overload.filter(|_| !self.shares.may_overdraw(now, size)));
         if transaction.parents().next().is_some() {
             self.flood.first_hop.child_submitted(now);
         }

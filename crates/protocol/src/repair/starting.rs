@@ -11,9 +11,12 @@
 //!
 //! None of that proves anything, and the node denies nothing meanwhile. It ends when the node is first fit for use, or after 15 s.
 //! So whoever can starve the node and make up a backlog gains that long, once.
+//!
+//! A node that [rests](crate::links) goes through the same two stages.
 
 use super::Repair;
 use crate::Instant;
+use crate::links::Rest;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -24,14 +27,19 @@ pub(super) enum Stage {
 }
 
 impl Repair {
-    pub(super) fn review_start(&mut self, now: Instant, is_short_of_time: bool, listens: bool) {
+    pub(super) fn review_start(&mut self, now: Instant, is_short_of_time: bool, listens: bool, rest: &Rest) {
+        let has_rested = rest.is_recent(now) && !self.readiness.is_fit();
         self.stage = match self.readiness.is_behind() {
-            _ if !self.readiness.is_starting(now) || self.handover.has_begun() => Stage::Usual,
+            _ if self.handover.has_begun() => Stage::Usual,
+            _ if rest.is_on && is_short_of_time => Stage::BacklogFirst,
+            _ if has_rested && !self.replay.is_on() => Stage::Covering,
+            _ if !self.readiness.is_starting(now) => Stage::Usual,
             true if is_short_of_time => Stage::BacklogFirst,
             false if !self.replay.is_on() && self.mark.is_busy() => Stage::Covering,
             _ => Stage::Usual,
         };
-        self.puts_off_diallers = self.puts_backlog_first() && listens && self.readiness.put_off_diallers(now);
+        self.puts_off_diallers =
+            self.puts_backlog_first() && listens && !rest.is_on && self.readiness.put_off_diallers(now);
     }
 
     pub fn puts_backlog_first(&self) -> bool {

@@ -6,7 +6,7 @@ use super::cursor::{Reader, Result, Writer, require};
 use super::format::List::{Counted, Rest};
 use super::format::{BORDER, Pair, Usual, Wire, layout};
 use super::repair::ZONE;
-use super::{Outcome, Parts, Pull, Query};
+use super::{Outcome, Parts, Pull, Query, WireError};
 use crate::{Salt, SliceRange};
 
 /// A question or its answer. A node has at most one question of each kind open on a link.
@@ -20,6 +20,10 @@ pub enum Check {
     Name(Pull),
     /// The answer to that: how each slice went, and the IDs in ascending order. A refusal has neither.
     Named(Vec<Outcome>, Vec<TransactionId>),
+    /// You [rest](super::Message::Resting), and your last statement will not do. Give me another.
+    Restate(ParityQuery),
+    /// The answer to that, if there is any. One also comes unasked as a rest begins.
+    Statement(Statement),
     /// Only release 0.2.1 asks this: what do you hold from this slice on?
     TakeSnapshot(Slice),
     /// The answer to that, which is always a refusal.
@@ -60,6 +64,17 @@ impl Described {
     pub const CUT_SHORT: u64 = 1 << 48;
 }
 
+/// All that a node holds which [rests](super::Message::Resting).
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Statement {
+    /// For the stamps around the present.
+    pub query: ParityQuery,
+    /// One for each group.
+    pub parities: Vec<u128>,
+    /// The stamps before and after those, each with the hash of its fingerprint under the same salt.
+    pub sides: Vec<(Query, u32)>,
+}
+
 /// Asks for the XOR of the salted hashes of all that is held in a range, in so many groups.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the type explains its fields")]
@@ -77,6 +92,9 @@ impl ParityQuery {
 }
 
 layout! { Check, "type":
+    [54, 2] => [Self::Restate(query)] query: PARITY;
+    [54, 3] => [Self::Statement(Statement { query, parities, sides })]
+        query: PARITY, parities: Counted(ParityQuery::GROUPS_MAX, Usual), sides: Rest(2, ZONE);
     [58] => [Self::TakeSnapshot(start)] start: BORDER;
     [59] => [Self::NoSnapshot];
     [60] => [Self::Describe(Describe { missing_in, parity, queries })]
@@ -94,6 +112,11 @@ layout!(Described {
 
 const CLAIM: Pair<(Slice, u64)> =
     Pair(|(slice, count), out| _ = out.put(slice).number(*count), |input| Ok((input.get()?, input.count()?)));
+
+const PARITY: Pair<ParityQuery> = Pair(
+    |query, out| _ = out.put(&Some(*query)),
+    |input| input.get::<Option<ParityQuery>>()?.ok_or(WireError::OutOfRange("range of a parity")),
+);
 
 impl Wire for Option<ParityQuery> {
     fn write(&self, out: &mut Writer) {

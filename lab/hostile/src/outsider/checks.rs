@@ -46,7 +46,7 @@ pub(super) fn react(stage: &mut Stage, link: LinkId, check: Check) {
             let slices = Vec::from_iter(slices.iter().map(|it| it.slice));
             Check::Named(vec![Outcome::Done; slices.len()], invent(stage, &slices, Check::IDS_MAX.min(limit as usize)))
         }
-        Check::Described(_) | Check::Named(..) | Check::TakeSnapshot(_) | Check::NoSnapshot => return,
+        _ => return,
     };
     send(stage, link, answer);
 }

@@ -58,7 +58,7 @@ impl Trial {
                 }
                 Check::Named(slices.iter().map(|_| self.outcome()).collect(), ascending(ids, limit as usize))
             }
-            Check::Described(_) | Check::Named(..) | Check::TakeSnapshot(_) | Check::NoSnapshot => return None,
+            _ => return None,
         };
         Some(Message::Check(Box::new(answer)))
     }
