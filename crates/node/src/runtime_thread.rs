@@ -4,7 +4,7 @@
 //! So each of the two runtimes that a node starts with [keeps a reader](with_readers) from then on. A runtime that is added
 //! under load is a [`RuntimeThread`], whose start may fail, and which has its parent's readers do its blocking work.
 
-use std::cell::OnceCell;
+use std::cell::RefCell;
 use std::io;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 const FOR_GOOD: Duration = Duration::from_hours(100 * 365 * 24);
 
 thread_local! {
-    static PARENT: OnceCell<Handle> = const { OnceCell::new() };
+    static PARENT: RefCell<Option<Handle>> = const { RefCell::new(None) };
 }
 
 /// Gives a runtime up to so many threads for blocking work, none of which ends for being idle.
@@ -28,7 +28,15 @@ pub(crate) fn start_first_reader(runtime: &Runtime) {
 
 /// The runtime that does this thread's blocking work.
 pub(crate) fn home() -> Handle {
-    PARENT.with(|parent| parent.get().cloned()).unwrap_or_else(Handle::current)
+    PARENT.with_borrow(Clone::clone).unwrap_or_else(Handle::current)
+}
+
+/// For polling another thread's task, whose blocking work must go to that thread's [`home`].
+pub(crate) fn with_home<T>(home: &Handle, poll: impl FnOnce() -> T) -> T {
+    let own = PARENT.replace(Some(home.clone()));
+    let outcome = poll();
+    PARENT.set(own);
+    outcome
 }
 
 /// A thread with a runtime of its own. Dropping it ends both, and their tasks.
@@ -44,7 +52,7 @@ impl RuntimeThread {
         let (parent, (stop, stopped), (tell, told)) = (home(), oneshot::channel(), std::sync::mpsc::channel());
         let run = move || match prepare().build() {
             Ok(runtime) => {
-                PARENT.with(|it| _ = it.set(parent));
+                PARENT.set(Some(parent));
                 let _ = tell.send(Ok(runtime.handle().clone()));
                 runtime.block_on(stopped).is_ok().then_some(runtime)
             }

@@ -14,6 +14,8 @@ use std::task::{Context, Poll, Wake, Waker};
 use tokio::runtime::Handle;
 use tokio::task::yield_now;
 
+use crate::runtime_thread;
+
 type Work = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 thread_local! {
@@ -29,6 +31,8 @@ struct Task {
     /// Whoever polls it holds the lock.
     work: Mutex<Option<Work>>,
     runtime: Handle,
+    /// The runtime that does its blocking work.
+    home: Handle,
     waker: Waker,
     guests: Guests,
     /// Its runtime has come for it while another thread had it.
@@ -45,7 +49,8 @@ struct Owner(Arc<Task>);
 pub(super) fn spawn_movable(runtime: &Handle, guests: Guests, work: Work) {
     runtime.spawn(async move {
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-        let task = Task { work: Some(work).into(), runtime: Handle::current(), waker, guests, is_wanted: false.into() };
+        let (runtime, home) = (Handle::current(), runtime_thread::home());
+        let task = Task { work: Some(work).into(), runtime, home, waker, guests, is_wanted: false.into() };
         let Owner(task) = &Owner(task.into());
         if let Some((next, work)) = poll_fn(|context| task.poll(context)).await {
             spawn_movable(&next, task.guests.clone(), work);
@@ -110,7 +115,8 @@ impl Task {
         let Some(mut slot) = self.work.try_lock().filter(|_| Handle::try_current().is_err()) else { return false };
         let (Some(work), _context) = (&mut *slot, self.runtime.enter()) else { return false };
         IS_GUEST.set(true);
-        let is_waiting = work.as_mut().poll(&mut Context::from_waker(&self.waker)).is_pending();
+        let poll = || work.as_mut().poll(&mut Context::from_waker(&self.waker));
+        let is_waiting = runtime_thread::with_home(&self.home, poll).is_pending();
         IS_GUEST.set(false);
         slot.take_if(|_| !is_waiting);
         drop(slot);
@@ -141,7 +147,10 @@ impl Drop for Owner {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::blocking::BlockingPool;
+    use crate::runtime_thread::{RuntimeThread, with_readers};
     use std::thread;
+    use tokio::runtime::Builder;
     use tokio::sync::{mpsc, oneshot};
 
     #[tokio::test]
@@ -158,6 +167,29 @@ mod tests {
         let home = told.recv().await.unwrap();
         let sender = thread::spawn(|| send.send(()).unwrap()).thread().id();
         assert_eq!([told.recv().await, told.recv().await, told.recv().await], [Some(sender), Some(home), None]);
+    }
+
+    /// H2070.
+    #[test]
+    fn a_helpers_task_needs_no_new_reader_while_it_is_carried_on() {
+        let first = with_readers(&mut Builder::new_current_thread(), 1).build().unwrap();
+        let reader = || async { BlockingPool::at_most(1).run(|| thread::current().id()).await.unwrap() };
+        first.block_on(async {
+            let helper = RuntimeThread::start("helper", Builder::new_current_thread).unwrap();
+            let ((send, message), (tell, mut told)) = (oneshot::channel(), mpsc::unbounded_channel());
+            let work = async move {
+                tell.send(thread::current().id()).unwrap();
+                resumed_by_its_sender(message).await.unwrap();
+                tell.send(thread::current().id()).unwrap();
+                tell.send(reader().await).unwrap();
+            };
+            spawn_movable(&helper.runtime, Guests::default(), Box::pin(work));
+            told.recv().await;
+            // By now it is waiting.
+            helper.runtime.spawn(async {}).await.unwrap();
+            let sender = thread::spawn(|| send.send(()).unwrap()).thread().id();
+            assert_eq!([told.recv().await, told.recv().await], [Some(sender), Some(reader().await)]);
+        });
     }
 
     #[tokio::test]
