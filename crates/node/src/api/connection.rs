@@ -217,7 +217,7 @@ impl Connection<'_> {
         // In there it is polled only when it is woken. Each poll takes a lock that all connections share.
         let mut end = FuturesUnordered::from_iter([async {
             tokio::select! {
-                () = self.idleness.timeout() => Break(Ending::Broken),
+                () = self.idleness.timeout(|| self.has_unread_bytes()) => Break(Ending::Broken),
                 () = self.quiet_after_last_call() => Continue(()),
             }
         }]);

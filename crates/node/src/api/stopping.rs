@@ -18,6 +18,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(4);
 /// The end of that is for those who are in already.
 const LAST_ANSWERS_TIME: Duration = Duration::from_millis(700);
+/// After the last call, how long a body may still take. It is less than the idle polls below.
+const LAST_BODY_TIME: Duration = Duration::from_millis(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// If nothing has happened in so many polls after the last call, the connections that are left have stalled.
 const IDLE_POLLS_MAX: usize = 10;
@@ -57,6 +59,22 @@ impl Api {
             biased;
             outcome = work => outcome,
             () = self.last_call() => Err(stopping()),
+        }
+    }
+
+    /// For reading a body. One that is left unread ends its connection, and with it the requests that are pipelined behind.
+    pub(super) async fn before_last_body<T>(
+        &self,
+        body: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        let too_late = async {
+            self.last_call().await;
+            Box::pin(sleep(LAST_BODY_TIME)).await;
+        };
+        tokio::select! {
+            biased;
+            outcome = body => outcome,
+            () = too_late => Err(stopping().with_body_unread()),
         }
     }
 

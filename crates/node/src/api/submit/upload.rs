@@ -55,7 +55,7 @@ pub(in crate::api) async fn receive(
                 frame = async { if let Some(first) = first.take() { first } else { body.frame().await } } => frame,
             };
             let Some(frame) = frame else { return Ok(()) };
-            let frame = frame.map_err(broken)?;
+            let frame = frame.map_err(|error| broken(error).with_body_unread())?;
             let chunk = frame.into_data().unwrap_or_default();
             size += chunk.len();
             if size > size_max {
@@ -73,7 +73,8 @@ pub(in crate::api) async fn receive(
         }
     };
     // Not `invalid`, which is final: the delay may be this node's own.
-    timeout(BODY_TIMEOUT, read).await.map_err(|_| Problem::not_stored("the body did not arrive in time"))??;
+    let too_late = |_| Problem::not_stored("the body did not arrive in time").with_body_unread();
+    timeout(BODY_TIMEOUT, read).await.map_err(too_late)??;
     let (bytes, loan) = kept.zip(upload.finish()).ok_or_else(too_many)?;
     Ok((bytes.into(), loan))
 }
