@@ -132,6 +132,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [counting-copies](decisions/counting-copies.md) | Telling two nodes from one behind balancers, through restarts and among clones |
 | [packages](decisions/packages.md) | Why the Python and TypeScript clients never wrap a payment anew |
 | [submit-in-batches](decisions/submit-in-batches.md) | One batch at a time in place of lanes, and sending a chain again |
+| [stale-lines](decisions/stale-lines.md) | When a line that is too old stops holding up the rest of `submit`'s input |
 | [failover](decisions/failover.md) | A cursor that is good at any node, and what starting at a time would skip |
 | [shared-feed](decisions/shared-feed.md) | Shards, sets of keys, and a binary form that is read at twice Redis's rate |
 | [lookups](decisions/lookups.md) | A thousand IDs a request, and turns at the questions to peers |

@@ -92,6 +92,19 @@ async fn a_wait_ends_with_a_look_at_every_node() {
     assert_eq!(network.wait_for(payment(0).id(), Duration::from_secs(1)).await.unwrap(), Some(payment(0)));
 }
 
+/// W2071.
+#[tokio::test]
+async fn a_404_does_not_stand_while_another_node_is_only_at_a_limit() {
+    let count = AtomicUsize::new(0);
+    let holder = node(move |_, _| match count.fetch_add(1, SeqCst) {
+        0..2 => reply(429, r#"{"code":"busy","detail":"too many reads are open"}"#),
+        _ => reply(200, payment(0).bytes()),
+    });
+    let network = Network::new([holder.await, node(|_, _| not_held()).await]);
+    network.clone().with_patience(Duration::ZERO).transaction(payment(0).id()).await.unwrap_err();
+    assert_eq!(network.transaction(payment(0).id()).await.unwrap(), Some(payment(0)));
+}
+
 #[tokio::test]
 async fn a_404_does_not_stand_once_the_node_has_said_not_ready() {
     let count = AtomicUsize::new(0);

@@ -10,6 +10,7 @@
 //!
 //! It also gets one if a node says that its bytes are `taken`: another client has made them too, for a payment of its own.
 
+use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 
@@ -19,10 +20,6 @@ use super::{Network, Node, Receipt, Submission, SubmitError};
 use crate::holders::Holders;
 use crate::replies::{Cause, Reply};
 use crate::{Answer, Moment, Status, SubmitOptions};
-
-/// A node that is down may hold what the others find too old, and would say `accepted`. Nodes that come back from one outage do
-/// so at about the same time, so what holds up others waits so long for that.
-const STALE_WAIT: Duration = Duration::from_secs(10);
 
 pub(super) struct Pending {
     /// The parents and the payload, for as long as they may be given another envelope.
@@ -53,6 +50,10 @@ struct Round {
     may_be_accepted: bool,
     is_its_own_fault: bool,
     waits_its_turn: bool,
+    /// How many would find it too old, but cannot tell whether it is a repeat.
+    undecided: usize,
+    /// The nodes that it is not offered to, each with what has just gone wrong there for another.
+    passed_over: Option<Arc<[(String, Setback)]>>,
 }
 
 impl Pending {
@@ -142,24 +143,36 @@ impl Pending {
         Some(Err(SubmitError::Unconfirmed { sent: std::mem::take(&mut self.sent), why }))
     }
 
-    /// For the end of a round. The patience is for when no node serves, and others must not spend it behind this one.
-    pub fn note_that_it_holds_up_others(&mut self) {
-        if !self.may_be_wrapped_anew() && self.is_too_old(|_| true) {
-            self.tries.shorten_patience(STALE_WAIT);
+    /// For the end of a round: whether it is too old for the nodes in reach, and another may hold it. If that one had
+    /// announced it, they cannot tell until it expires whether it is a repeat.
+    pub fn is_stale(&self) -> bool {
+        let heard = || self.tries.setbacks().filter(|it| !it.is_out_of_reach());
+        !self.may_be_wrapped_anew()
+            && (1..self.tries.round().len()).contains(&heard().count())
+            && heard().filter(|it| it.outdated_at_ms().is_none()).count() == self.round.undecided
+    }
+
+    /// Has its next round count these setbacks as its own, without a try at their nodes.
+    pub fn pass_over(&mut self, out_of_reach: Arc<[(String, Setback)]>) {
+        self.round.passed_over = Some(out_of_reach);
+    }
+
+    /// The same as [`Self::to_send`], unless it passes this node over. That is then recorded.
+    pub fn offer_to(&mut self, node: &Node) -> Option<Transaction> {
+        let transaction = self.to_send()?.clone();
+        let mut passed_over = self.round.passed_over.iter().flat_map(|it| it.iter());
+        match passed_over.find(|(address, _)| address == node.client.address()) {
+            Some((_, setback)) => self.tries.record(node, setback.clone()),
+            None => return Some(transaction),
         }
+        None
     }
 
     /// Whether only a new envelope can get it through. A node that is down and was never sent it could have it only from
     /// a peer, and then the node that finds it too old would have heard of it too.
     fn is_too_old_for_good(&self) -> bool {
-        self.is_too_old(|address| self.is_own && !self.tries.was_accepted && !self.doubts.contains(address))
-    }
-
-    /// Whether all nodes have said so in this round, but for those that are down and may be.
-    fn is_too_old(&self, may_be_down: impl Fn(&String) -> bool) -> bool {
-        let has_no_say = |address, setback: &Setback| {
-            matches!(setback, Setback::Failed(_) | Setback::Silent(_)) && may_be_down(address)
-        };
+        let may_be_down = |address| self.is_own && !self.tries.was_accepted && !self.doubts.contains(address);
+        let has_no_say = |address, setback: &Setback| setback.is_out_of_reach() && may_be_down(address);
         let heard = self.tries.round().iter().filter(|(address, setback)| !has_no_say(address, setback));
         heard.map(|(_, setback)| setback.outdated_at_ms().is_some()).reduce(|all, it| all && it).unwrap_or(false)
     }
@@ -230,6 +243,7 @@ impl Pending {
             Setback::Busy(_) => {
                 node.note_busy(false);
                 round.may_be_accepted = true;
+                round.undecided += usize::from(cause == Some(Cause::MayBeRepeat));
                 round.is_its_own_fault |= cause == Some(Cause::MayBeRepeat);
                 round.waits_its_turn |= cause != Some(Cause::MayBeRepeat);
             }

@@ -6,6 +6,7 @@
 //! aside*, and goes round again in turns with what is new. It costs the others only the time that its bytes take.
 
 mod ahead;
+mod stale;
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
@@ -66,6 +67,7 @@ impl Network {
             round_rest: ROUND_REST[0],
             accepted_at: None,
             aside_led_at: Instant::now(),
+            stale_at: None,
         };
         let setbacks = tokio::select! {
             verdict = queue.work() => verdict.err().map(|why| why.setbacks).unwrap_or_default(),
@@ -105,6 +107,8 @@ struct Queue<'a, F> {
     round_rest: Duration,
     accepted_at: Option<Instant>,
     aside_led_at: Instant,
+    /// When the lines that it had taken by then began to hold up others by being [stale](stale).
+    stale_at: Option<Instant>,
 }
 
 impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
@@ -208,15 +212,13 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
         self.batch = batch;
         let mut pending: Vec<_> = self.batch.iter_mut().map(|line| &mut line.pending).collect();
         self.network.offer(&mut pending, self.options).await;
-        let (mut again, mut verdict) = (Vec::new(), Ok(()));
+        let (mut again, mut verdict, mut stale) = (Vec::new(), Ok(()), None);
         if !self.options.wait_for_parents {
             self.excuse_waiting_for_the_input();
         }
         for mut line in std::mem::take(&mut self.batch) {
             let is_its_own_fault = !self.options.wait_for_parents && line.pending.is_its_own_fault();
-            if line.number < self.latest_accepted || !self.input.is_empty() {
-                line.pending.note_that_it_holds_up_others();
-            }
+            let is_stale = self.give_way_if_stale(&mut line);
             match self.network.end_round(&mut line.pending) {
                 None if is_its_own_fault || line.is_aside => self.set_aside(line),
                 None => again.push(line),
@@ -224,7 +226,9 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
                     match &outcome {
                         Ok(_) => self.accepted_at = Some(Instant::now()),
                         // A node that has judged its stamp may well take the others.
-                        Err(SubmitError::Unconfirmed { why, .. }) if why.blames_the_stamp() => {}
+                        Err(SubmitError::Unconfirmed { why, .. }) if is_stale || why.blames_the_stamp() => {
+                            _ = stale.get_or_insert_with(|| why.clone());
+                        }
                         Err(SubmitError::Unconfirmed { why, .. }) if !is_its_own_fault && !self.is_served() => {
                             // Whoever gets this outcome can tell that it is the end.
                             self.input.close();
@@ -237,6 +241,7 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
             }
         }
         again.into_iter().rev().for_each(|line| self.head.push_front(line));
+        stale.inspect(|why| self.pass_over_what_is_out_of_reach(why));
         verdict
     }
 
