@@ -5,6 +5,7 @@ it fails a request: a machine may accept connections and answer nothing.
 """
 
 import contextlib
+import encodings.idna  # noqa: F401 (a signal's handler that interrupted its first import would find no such codec)
 import http.client
 import os
 import selectors
