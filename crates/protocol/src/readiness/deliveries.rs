@@ -22,6 +22,8 @@ const EARNED_BY_EACH: Duration = Duration::from_millis(12);
 const SUPPLYING_FROM: Duration = Duration::from_millis(500);
 /// A backlog of large transactions earns so much by each byte. That takes 8 kB a second, which is 100 of the smallest.
 const EARNED_BY_BYTE: Duration = Duration::from_micros(125);
+/// Beyond this size, its bytes earn it belief too.
+const LARGE_FROM: u32 = 1000;
 /// So much ahead is a backlog even if no count shows it, as after an even split, while deliveries are no further apart.
 const POURING_FROM: Duration = Duration::from_secs(5);
 pub(super) const POURING_GAP: Duration = Duration::from_millis(500);
@@ -52,7 +54,7 @@ impl Deliveries {
         self.run = (so_far + count as u64, bytes_so_far + bytes as usize);
         self.pulled_at = Some(now);
         self.earned_by_bytes_until = now + (self.earned_by_bytes_until - now + EARNED_BY_BYTE * bytes).min(TIMEOUT);
-        self.supplied(now, count);
+        self.supplied(now, count, bytes);
     }
 
     /// Returns whether that is the first at this instant.
@@ -61,9 +63,11 @@ impl Deliveries {
     }
 
     /// It has brought part of a backlog, in whichever way.
-    pub fn supplied(&mut self, now: Instant, count: usize) {
-        let earned = (self.earned_until - now + EARNED_BY_EACH * count as u32).min(TIMEOUT);
-        self.poured_until = now + (self.poured_until - now + EARNED_BY_EACH * count as u32).min(TIMEOUT);
+    pub fn supplied(&mut self, now: Instant, count: usize, bytes: u32) {
+        let worth = EARNED_BY_EACH * count as u32 + EARNED_BY_BYTE * bytes.saturating_sub(LARGE_FROM * count as u32);
+        let earned = (self.earned_until - now + worth).min(TIMEOUT);
+        // One or two are no backlog, however large.
+        self.poured_until = now + (self.poured_until - now + worth.min(POURING_GAP * count as u32)).min(TIMEOUT);
         self.has_earned_enough = self.is_supplying(now) || earned >= SUPPLYING_FROM;
         (self.earned_until, self.supplied_at) = (now + earned, now);
     }

@@ -123,6 +123,18 @@ fn a_node_is_not_ready_while_a_backlog_of_large_payments_comes_from_one_peer_of_
     assert!(network.is_ready(CAROL) && network.holds_all(CAROL, &hers));
 }
 
+/// W1960. Bob dials Carol too, so that he asks her.
+#[test]
+fn a_listeners_peers_do_not_deny_its_diallers_backlog_of_large_payments() {
+    let mut network = apart(|config| config.max_upload = 100_000.try_into().ok());
+    let hers = backlog(&mut network, 200, 30_000);
+    network.link(BOB, CAROL);
+    network.run_for(seconds(5));
+    network.link(ALICE, CAROL);
+    network.run_for(seconds(10));
+    run_without_404(&mut network, BOB, &sample(&hers), 30);
+}
+
 /// Carol is fetching Alice's backlog, of which she names nothing, when she dies.
 fn owed_by_a_listener(prepare: impl FnOnce(&mut Network)) -> (Network, Vec<Transaction>) {
     let mut network = apart(|config| config.max_upload = 20_000.try_into().ok());

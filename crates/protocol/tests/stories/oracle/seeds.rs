@@ -10,6 +10,7 @@ macro_rules! cured {
 }
 
 cured! {
+    the_tail_of_a_backlog_of_large_payments_hides_among_the_nodes_own: 8800420,
     an_orphan_sets_out_when_its_lost_parent_expires: 8003491,
     a_node_is_behind_a_capped_peer_that_is_being_filled: 5002177,
     a_peer_says_that_it_has_sent_what_it_could_not_read: 915752,
