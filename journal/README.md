@@ -58,6 +58,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [unasked-answers](decisions/unasked-answers.md) | Unsolicited answers that took sixteen times their size in memory |
 | [readiness](decisions/readiness.md), [wiped-nodes](decisions/wiped-nodes.md) | When a node may say that it has caught up |
 | [who-settles-a-debt](decisions/who-settles-a-debt.md) | Why only the same key or place ends a gap |
+| [common-start](decisions/common-start.md) | How a common start ends though some node is always restarting or starved |
 | [one-cover](decisions/one-cover.md) | Readiness rebuilt on one proof, and why a heal or a slow peer no longer stops 404s |
 | [fuel](decisions/fuel.md) | Why forwarded questions flooded heals and restarts, and what bounds them |
 | [evidence](decisions/evidence.md) | What a departed peer leaves: claims, lists and samples, and why they replaced debts |

@@ -84,7 +84,7 @@ On the last changes of the protocol, before seven lines of them were taken back.
 | 156 worlds, from 4200000 | 144 passed, five starved, and six had not settled. **4200032 failed:** with a `ttl` of 20 s, a third of the payments to one node took over 10 s, or expired first. It passed two more runs on each of three builds. Not traced |
 | Grants, seed 42, with cuts | All 17 checks held, with 16,293 sound payments and 9,456 void ones |
 
-A further 467 worlds, from 4300000, and 13 of the record's trials ran before the last fix, that of W1000. 453 worlds passed, five starved and seven had not settled. **Two refused digests to the end:** 4300215 like T1061, and 4300399 by [T1065](bugs/open/T1065-capped-dialler-does-not-say-what-it-holds.md). The record had only T242.
+A further 467 worlds, from 4300000, and 13 of the record's trials ran before the last fix, that of W1000. 453 worlds passed, five starved and seven had not settled. **Two refused digests to the end:** 4300215 like T1061, and 4300399 by [T1065](bugs/closed/T1065-capped-dialler-does-not-say-what-it-holds.md). The record had only T242.
 
 ## The final code
 

@@ -59,6 +59,7 @@ The journal, and some comments and tests, use these terms. Many name mechanisms 
 | **whole** | Of a node that has present proof that it lacks nothing, and so may say that a transaction is absent |
 | **cover** | To see, range by range, that the node has admitted all that a peer held. Until then a range is *open* |
 | **doubt** | What a node tells its peers of how far it is from being whole |
+| **founding** | Of a node that catches up with nobody to vouch for it, while each peer's doubt counts as it stands. Afterwards a doubt [can only fall](decisions/common-start.md), unless it is *shown* |
 | **debt** | Gone, for [gaps](decisions/evidence.md). What a peer had shown, and the node had not got, when that peer left |
 | **call back** | Of a dialler, to visit a listener with which its link has ended, so that the listener can end its gap |
 | **outline** | The answer to a terse probe: one fingerprint for each zone. Formerly, the part of a debt that was known only by such fingerprints |

@@ -56,5 +56,4 @@ while waiting and time.time() - began < 90:
 is_over.set()
 restarter.join()
 say(f"{len(lasting) - len(waiting)} of {len(lasting)} have given a 404 and a digest after {time.time() - began:.0f} s; {denied} wrong")
-# The refusals are a known issue, which must not excuse a wrong answer.
-sys.exit(2 if denied else bool(waiting))
+sys.exit(bool(denied or waiting))

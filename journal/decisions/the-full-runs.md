@@ -59,7 +59,7 @@ Every payment reached every node, no OK was lost in 281 restarts, and no answer 
 
 ## The start
 
-[Run 55](where-the-time-goes.md#256-machines) answered no read, since its common start never ended. I had feared that the fix of T960, which has since been taken out, was not enough. [It was not](../bugs/open/T1110-starved-node-holds-up-a-common-start.md): one node that lags by 3 s holds up all.
+[Run 55](where-the-time-goes.md#256-machines) answered no read, since its common start never ended. I had feared that the fix of T960, which has since been taken out, was not enough. [It was not](../bugs/closed/T1110-starved-node-holds-up-a-common-start.md): one node that lags by 3 s holds up all.
 
 | Option | Verdict |
 |---|---|
@@ -78,7 +78,7 @@ That changes the test, and not the product, so the common start stays the defaul
 
 There is no run at 8 links and no heal. Neither could pass, and neither has had a big change.
 
-Both are single runs of `0904830f`, built with thin LTO, which still had the [failed fix of T960](../bugs/open/T960-common-start-never-ends.md). The machines took 268 core-hours, of which 136 went on starting them and copying the programs.
+Both are single runs of `0904830f`, built with thin LTO, which still had the [failed fix of T960](../bugs/closed/T960-common-start-never-ends.md). The machines took 268 core-hours, of which 136 went on starting them and copying the programs.
 
     part.sh twenty-thousand 66 $HOST $DISK $RESULTS --rate 1000 --grown
     part.sh surge 67 $HOST ram $RESULTS --grown

@@ -83,7 +83,7 @@ The median machine had 9.5% stolen, and the worst 50%. 2,048 cores are the most 
 | Spreading a payment, by node | 48 ms to the median node and 76 to that at 90%: one direct link | 0.72 s | 0.94 s | **11.7 s** | Computing 25%, kernel 32%, stolen 12%, idle 32%. A relay runs for 2.7% of the time, queues for 8%, and waits for a packet or a timer for the rest | **A fault:** the machine that had lost power was last for 60% of payments. Starved ones were for 12% |
 | Catching up after 200 kills, by node | About 0.5 s: a start, three round trips, and 1.2 MB at 200 Mbit/s | 3.3 s | 4.9 s | **17.8 s** | Computing 30%, kernel 36%, stolen 12%. Relays queue for 16% | **A slower machine,** with 52% stolen |
 | Catching up after a machine's loss of power | About 1 s: 78 nodes, 4,000 payments each, 7 µs for each, on 8 cores, and the start | | | **26.1 s** | On that machine: computing 38%, kernel 32%, stolen 26%. Its relays queue for 56 to 86% | **More work:** every node compares with, and is pulled from by, 32 to 126 peers at once |
-| Linking and becoming ready, by machine | About 1 s: a dial, a handshake and one comparison | 32 s | **Never** | **Never** | Not measured | **Waiting for others** ([T960](../bugs/open/T960-common-start-never-ends.md)). The 32 s are a timeout |
+| Linking and becoming ready, by machine | About 1 s: a dial, a handshake and one comparison | 32 s | **Never** | **Never** | Not measured | **Waiting for others** ([T960](../bugs/closed/T960-common-start-never-ends.md)). The 32 s are a timeout |
 
 What a payment waits for on its way to the node at 90%, as a mean of 48:
 

@@ -14,12 +14,12 @@ use std::collections::VecDeque;
 use tidewire_transaction::Slice;
 
 use super::witness::Witness;
-use super::word::{UNFED_MAX, Word};
+use super::word::{DOUBT_MAX, UNFED_MAX, Word};
 use super::{RETURN_TIME, Readiness, TIMEOUT};
 use crate::Identity;
 use crate::types::range::hull;
 use crate::wire::Caveat;
-use crate::{Instant, NodeKey, SliceRange};
+use crate::{Instant, SliceRange};
 
 /// That is still more than a full node can name as its sources.
 const DEPARTED_MAX: usize = 64;
@@ -30,8 +30,9 @@ pub(super) struct Hearsay {
     pub is_vouched: bool,
     pub unfed: u8,
     pub caveat: Caveat,
-    /// The peers that have left within the time of a heal, oldest first, each with when, and what counted of its word.
-    departed: VecDeque<(Identity, Instant, Word)>,
+    /// The peers that have left within the time of a heal, oldest first, each with when, what counted of its word, and the
+    /// doubt that it gave the node.
+    departed: VecDeque<(Identity, Instant, Word, u8)>,
 }
 
 impl Hearsay {
@@ -40,8 +41,13 @@ impl Hearsay {
     }
 
     /// The same, each with whose it was.
-    pub fn last_words_by(&self, now: Instant) -> impl Iterator<Item = (NodeKey, &Word)> {
-        self.departed.iter().filter(move |(_, at, _)| now - *at < RETURN_TIME).map(|(peer, _, word)| (peer.key, word))
+    pub fn last_words_by(&self, now: Instant) -> impl Iterator<Item = (&Identity, &Word)> {
+        self.departed.iter().filter(move |it| now - it.1 < RETURN_TIME).map(|(peer, _, word, _)| (peer, word))
+    }
+
+    /// The latest first.
+    pub fn last_doubts(&self) -> impl Iterator<Item = (&Identity, u8)> {
+        self.departed.iter().rev().map(|(peer, .., doubt)| (peer, *doubt))
     }
 }
 
@@ -49,8 +55,14 @@ impl Readiness {
     pub(super) fn review_hearsay(&mut self, now: Instant, alive_from: Slice) {
         let is_catching_up = self.absence.is_some() && !self.hearsay.is_vouched;
         let goes_by_hearsay = self.is_fit && (self.hearsay.unfed > 0 || !self.hearsay.caveat.is_empty());
+        let starved_until = self.starved_until();
         for Witness { word, cover, is_trusted, .. } in self.witnesses.values_mut() {
-            word.review(now, |at| cover.is_as_of(at), is_catching_up, goes_by_hearsay && *is_trusted);
+            word.review(
+                now,
+                |at| cover.counts_as_of(at, starved_until),
+                is_catching_up,
+                goes_by_hearsay && *is_trusted,
+            );
         }
         let has_sure_peer = self.witnesses.values().any(Witness::is_sure);
         let catching_up_to = self.absence.as_ref().map(|it| it.end).or(self.was_full().then(|| self.latest_stamp()));
@@ -58,7 +70,7 @@ impl Readiness {
             let counts = !has_sure_peer && it.word.heeded.own_caveat().is_some();
             it.caveat_counts_to = catching_up_to.or(it.caveat_counts_to).filter(|_| counts);
         }
-        self.hearsay.departed.retain(|(_, at, _)| now - *at < TIMEOUT);
+        self.hearsay.departed.retain(|(_, at, ..)| now - *at < TIMEOUT);
         self.hearsay.unfed = self.unfed_by_linked().max(self.unfed_by_departed(now));
         let is_unanimous = !has_sure_peer && self.are_caveats_unanimous();
         let linked = self.witnesses.values().map(|it| it.caveat_that_counts(is_unanimous));
@@ -67,15 +79,19 @@ impl Readiness {
         self.hearsay.caveat = Caveat(ranges.map(|it| it.filter(|range| range.end > alive_from)));
     }
 
-    /// Keeps the word of a peer that has left. That of every peer would keep a large network in doubt for as long as nodes restart.
+    /// Keeps the word of a peer that has left. While the node is founding, every peer's doubt would keep a large network waiting.
     pub(super) fn keep_word(&mut self, now: Instant, witness: &Witness) {
         let (heard, others) =
             (witness.word.heard, || self.witnesses.values().filter(|it| it.identity.key != witness.identity.key));
-        let is_only_doubter =
-            witness.is_lost && others().all(|it| it.word.heard.doubt < heard.doubt || it.is_bypassed());
+        let doubt = self.doubt_by(witness);
+        let last_doubt = match self.founding.is_over {
+            true => heard.doubt.min(doubt + 1),
+            false if others().all(|it| it.word.heard.doubt < heard.doubt || it.is_bypassed()) => heard.doubt,
+            false => 0,
+        };
         let was_feeder = witness.is_lost && witness.is_outbound && (heard.is_doubting() || !self.has_outbound);
         let word = Word {
-            doubt: if is_only_doubter && self.absence.is_some() { heard.doubt } else { 0 },
+            doubt: if witness.is_lost && self.absence.is_some() { last_doubt } else { 0 },
             unfed: if was_feeder { self.hearsay.unfed } else { 0 },
             caveat: match self.hearsay.caveat.is_empty() {
                 true => Caveat::default(),
@@ -83,7 +99,9 @@ impl Readiness {
             },
         };
         let departed = &mut self.hearsay.departed;
-        departed.push_back((witness.identity.clone(), now, word));
+        // What it leaves holds the others up.
+        self.founding.is_over &= doubt < DOUBT_MAX;
+        departed.push_back((witness.identity.clone(), now, word, doubt));
         departed.drain(..departed.len().saturating_sub(DEPARTED_MAX));
     }
 

@@ -95,6 +95,8 @@ pub(super) struct Exchange {
     pub told: Word,
     faint_since: Option<Instant>,
     taken_back_at: Instant,
+    /// How much of the peer's doubt is [shown](super::founding), and of the node's. All is, if the peer is of release 0.3.0.
+    pub shown: Option<(u8, u8)>,
     /// What each end cannot read, once it has said so, and when the peer's last changed.
     unread_heard: Option<Option<SliceRange>>,
     unread_told: Option<Option<SliceRange>>,
@@ -106,6 +108,7 @@ impl Exchange {
         let unread = self.unread();
         match message {
             Message::Doubt(doubt) => self.heard.doubt = doubt.min(DOUBT_MAX),
+            Message::Shown(shown) => self.shown = self.shown.map(|(_, told)| (shown, told)),
             Message::Unfed(2) if self.heard.unfed == 1 && self.dip.is_some() => self.renewed_at = Some(now),
             Message::Unfed(unfed) => {
                 let dip = self.dip.or(Some((now, Duration::ZERO)).filter(|_| self.heeded.unfed > 1));
@@ -156,6 +159,18 @@ impl Exchange {
             new.unfed = if new.unfed <= 1 && old.unfed > 1 { old.unfed } else { new.unfed };
             new.caveat.0[0] = new.own_caveat().or(old.own_caveat());
         }
+    }
+
+    pub fn shown(&self) -> u8 {
+        self.shown.map_or(DOUBT_MAX, |(heard, _)| heard).min(self.heard.doubt.max(1))
+    }
+
+    /// What has to go ahead of this `doubt`. A peer that is whole has no use for it.
+    pub fn tell_shown(&mut self, shown: u8, doubt: u8) -> Option<Message> {
+        let (_, told) =
+            self.shown.as_mut().filter(|(_, told)| self.heard.doubt > 0 && shown != doubt.max(1).min(*told))?;
+        *told = shown;
+        Some(Message::Shown(shown))
     }
 
     pub fn milder_since(&self) -> Option<Instant> {

@@ -1,7 +1,7 @@
 //! A network that has grown, and was not started all at once.
 //!
 //! A node that joins a running network is vouched for by its peers. After a common start nobody can vouch, and each node
-//! waits for all within five links (T1110). So one listener on each machine, its *founder*, may start ahead of the rest.
+//! waits for all within five links. To measure the former, one listener on each machine, its *founder*, may start ahead of the rest.
 
 use anyhow::{Result, ensure};
 use std::fs;
