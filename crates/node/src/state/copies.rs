@@ -168,7 +168,7 @@ mod tests {
     fn a_mark_that_a_lone_node_has_lost_is_told_from_one_that_it_has_removed() {
         let folder = tempfile::tempdir().unwrap();
         let (mut copies, _) = Copies::read(folder.path());
-        copies.save(&mut Record::default().text(None)).unwrap();
+        copies.save(&mut Record::default().text(None, &mut Default::default())).unwrap();
         fs::remove_file(folder.path().join(MARK)).unwrap();
         assert!(Copies::read(folder.path()).1.is_complete);
         copies.declare_incomplete();

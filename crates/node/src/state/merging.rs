@@ -2,8 +2,9 @@
 //!
 //! **Invariant:** each stamp of a gap is in the one that stands for it, and that ends no sooner.
 
+use std::collections::BTreeMap;
 use std::mem::discriminant;
-use tidewire_protocol::{GapCause, GapEnd, Identity, Run, SavedGap, SliceRange};
+use tidewire_protocol::{GapCause, GapEnd, Identity, NodeKey, Run, SavedGap, SliceRange};
 use tidewire_transaction::Slice;
 
 /// A merged gap with more ranges has their hull.
@@ -14,11 +15,15 @@ const IDS_MAX: usize = 1024;
 
 /// One gap for each peer and kind. A linked peer's has a new version twice a second.
 pub(super) fn by_peer(gaps: impl IntoIterator<Item = SavedGap>) -> Vec<SavedGap> {
-    let mut merged: Vec<SavedGap> = Vec::new();
+    let (mut merged, mut places) = (Vec::new(), BTreeMap::<_, Vec<usize>>::new());
     for gap in gaps {
-        match merged.iter_mut().find(|it| are_alike(it, &gap)) {
-            Some(known) => absorb(known, gap),
-            None => merged.push(gap),
+        let places = places.entry(key_of(&gap)).or_default();
+        match places.iter().find(|&&at| are_alike(&merged[at], &gap)) {
+            Some(&at) => absorb(&mut merged[at], gap),
+            None => {
+                places.push(merged.len());
+                merged.push(gap);
+            }
         }
     }
     merged
@@ -30,10 +35,21 @@ pub(super) fn without_peers(gaps: impl IntoIterator<Item = SavedGap>) -> Vec<Sav
     by_peer(gaps.into_iter().map(|gap| if gap.lead.is_some() { gap } else { nobodys(&gap) }))
 }
 
+/// Those of the `gaps` that are not among the `others`.
+pub(super) fn beyond<'a>(gaps: &'a [SavedGap], others: &'a [SavedGap]) -> impl Iterator<Item = &'a SavedGap> {
+    let mut of_peers = BTreeMap::<_, Vec<_>>::new();
+    others.iter().for_each(|it| of_peers.entry(key_of(it)).or_default().push(it));
+    gaps.iter().filter(move |it| !of_peers.get(&key_of(it)).is_some_and(|theirs| theirs.contains(it)))
+}
+
+fn key_of(gap: &SavedGap) -> Option<NodeKey> {
+    gap.peer.as_ref().map(|it| it.key)
+}
+
 fn are_alike(one: &SavedGap, other: &SavedGap) -> bool {
     // The protocol cuts an endless one short once the node has caught up.
     let is_endless = |gap: &SavedGap| gap.stamps.iter().any(|it| it.end == SliceRange::END_MAX);
-    let kind = |gap: &SavedGap| (gap.peer.as_ref().map(|it| it.key), gap.cause, discriminant(&gap.end), gap.lead);
+    let kind = |gap: &SavedGap| (key_of(gap), gap.cause, discriminant(&gap.end), gap.lead);
     let peer = |gap: &SavedGap| {
         let peer = gap.peer.clone()?;
         Some(Identity { run: peer.run.map(|run| Run { lasted_to: Slice(0), ..run }), ..peer })

@@ -10,11 +10,11 @@ use tracing::warn;
 
 use super::copies::Copies;
 use super::downtime::Uptime;
-use super::record::Record;
+use super::record::{GapTexts, Record};
 use super::runs::{self, RUNS_MAX, Run};
 use super::superseded::{self, SyncPool};
 use super::unsaved::Pending;
-use super::{migrate, time};
+use super::{merging, migrate, time};
 use crate::timed_disk::Calls;
 
 /// How often news about the time is saved, at most.
@@ -49,6 +49,7 @@ struct Writer {
     sync_pool: SyncPool,
     /// What the disk has.
     kept: Record,
+    gap_texts: GapTexts,
     /// That has evidence which only waits for a sync of the pool.
     has_superseded: bool,
     /// A sync that has outlasted its save, with all the evidence from then on.
@@ -69,6 +70,7 @@ impl Saver {
             copies,
             sync_pool,
             kept,
+            gap_texts: GapTexts::default(),
             has_superseded: false,
             slow_sync: None,
             has_saved: false,
@@ -221,7 +223,7 @@ impl Writer {
 
     /// Returns whether it has succeeded.
     fn write(&mut self, record: Record, uptime: Option<Uptime>) -> bool {
-        let (mut text_within, mut size) = (record.text(uptime), 0);
+        let (mut text_within, mut size) = (record.text(uptime, &mut self.gap_texts), 0);
         let mut measured = |room| {
             let text = text_within(room);
             size = size.max(text.len());
@@ -232,6 +234,7 @@ impl Writer {
             self.copies = Copies::read(&self.data_dir).0;
             outcome = self.copies.save(&mut measured);
         }
+        drop(text_within);
         self.size = size;
         let was_failing = std::mem::replace(&mut self.is_failing, outcome.is_err());
         if let Err(error) = outcome {
@@ -239,7 +242,7 @@ impl Writer {
                 warn!(path = %self.data_dir.display(), "cannot save the node's state: {error}");
             }
             let is_incomplete = record.has_had_peers != self.kept.has_had_peers
-                || record.saved.gaps.iter().any(|gap| !self.kept.saved.gaps.contains(gap));
+                || merging::beyond(&record.saved.gaps, &self.kept.saved.gaps).next().is_some();
             if is_incomplete {
                 self.copies.declare_incomplete();
             }

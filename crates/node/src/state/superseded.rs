@@ -9,7 +9,7 @@ use tidewire_protocol::{Saved, SavedGap};
 use tidewire_store::Reader;
 
 use super::merging;
-use super::record::{Record, union};
+use super::record::Record;
 
 /// While the pool cannot be synced, a record takes over so many. Twice what the protocol keeps.
 const GAPS_MAX: usize = 1024;
@@ -34,7 +34,7 @@ pub(super) fn lacks_any(saved: &Saved, last: &Saved) -> bool {
     };
     !Arc::ptr_eq(&saved.gaps, &last.gaps)
         && !saved.gaps.starts_with(&last.gaps)
-        && last.gaps.iter().any(|it| !saved.gaps.contains(it))
+        && merging::beyond(&last.gaps, &saved.gaps).next().is_some()
         || !Arc::ptr_eq(&saved.names, &last.names) && lacks_name()
 }
 
@@ -44,12 +44,13 @@ pub(super) fn with_all_of(mut record: Record, last: &Saved) -> Record {
     let known = BTreeSet::from_iter(names.iter());
     let old_names = Vec::from_iter(last.names.iter().filter(|it| !known.contains(it)).copied());
     // None may be left out: what only one version shows may have come since, and not be synced.
-    let mut old_gaps = merging::by_peer(last.gaps.iter().filter(|it| !gaps.contains(it)).cloned());
+    let mut old_gaps = merging::by_peer(merging::beyond(&last.gaps, gaps).cloned());
     if names.len() + old_names.len() <= NAMES_MAX {
         *names = names.iter().copied().chain(old_names).collect();
     } else {
         old_gaps.extend(SavedGap::of_names(&old_names));
     }
-    *gaps = union(gaps, if old_gaps.len() > GAPS_MAX { merging::without_peers(old_gaps) } else { old_gaps });
+    let old_gaps = if old_gaps.len() > GAPS_MAX { merging::without_peers(old_gaps) } else { old_gaps };
+    *gaps = gaps.iter().chain(merging::beyond(&old_gaps, gaps)).cloned().collect();
     record
 }
