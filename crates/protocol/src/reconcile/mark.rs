@@ -9,6 +9,7 @@
 //! 3. A node whose answers merely queue tells its mark too. It is *borne out* once **every** outbound peer says that it is late.
 //!    It then heeds both marks, on the links to peers that say so. One honest and prompt peer prevents that.
 //! 4. A light flood is cheap to compare, so it is never late. Nor is one on few links, unless it is heavy or time is short.
+//!    But a starved node that has yet to open its slots has no flood to go by, and says so at once.
 //!
 //! Whoever can make up a heavy flood, or starve the node, delays the repair of a miss by [`LAG_MAX`].
 
@@ -86,7 +87,8 @@ impl MarkMeter {
         let (is_starved, is_late) = (self.is_starved(), !self.measured.is_zero());
         (self.mark, self.is_borne_out, self.are_many_late) = Default::default();
         let is_dear = is_heavy || links.outbound_count() > FEW_OUTBOUND;
-        if !self.is_busy() || !(is_starved || is_late && is_dear) {
+        let is_opening = is_starved && links.held_back_at() == Some(now);
+        if !self.is_busy() && !is_opening || !(is_starved || is_late && is_dear) {
             return;
         }
         let heard = || links.outbound().filter(|(_, it)| now - it.link.heard_at < CAUSE_LIFE).map(|(_, it)| it.mark);

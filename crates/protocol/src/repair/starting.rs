@@ -16,7 +16,7 @@
 
 use super::Repair;
 use crate::Instant;
-use crate::links::Rest;
+use crate::links::{Rest, Strain};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -40,6 +40,17 @@ impl Repair {
         };
         self.puts_off_diallers =
             self.puts_backlog_first() && listens && !rest.is_on && self.readiness.put_off_diallers(now);
+    }
+
+    /// What keeps the node from using more of its outbound slots.
+    pub fn strain(&self, is_short_of_time: bool) -> Strain {
+        let has_backlog = self.readiness.is_behind() || self.replay.is_on();
+        let is_network_up = self.readiness.has_whole_peer();
+        Strain {
+            is_short_of_time: is_short_of_time || !is_network_up && self.mark.is_starved(),
+            has_backlog,
+            is_network_up,
+        }
     }
 
     pub fn puts_backlog_first(&self) -> bool {
