@@ -7,6 +7,7 @@
 //! **Invariant:** each transaction that two peers were never known to hold at once has its slice in `alone`, or in the list of a
 //! peer that has held it, or is [unconfirmed](super::unconfirmed).
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use tidewire_transaction::Slice;
 
@@ -22,6 +23,8 @@ pub(super) struct Holders {
     alone: Spans,
     /// Only those that are the one known holder of something.
     peers: BTreeMap<NodeKey, Holder>,
+    /// What is held alone as far as any peer is concerned, unless that may have changed. Each link asks in each tick.
+    joined: OnceCell<Vec<SliceRange>>,
 }
 
 #[derive(Default)]
@@ -45,6 +48,7 @@ impl Holders {
     /// No peer is known to hold what the node does in these stamps.
     pub fn add_alone(&mut self, now: Instant, stamps: SliceRange) {
         self.alone.enter(now, stamps);
+        self.joined.take();
     }
 
     /// This peer is the only one that is known to hold something in these stamps.
@@ -55,6 +59,7 @@ impl Holders {
         }
         if holder.unentered.len() >= UNENTERED_MAX {
             holder.enter(now);
+            self.joined.take();
         }
     }
 
@@ -65,6 +70,7 @@ impl Holders {
         alone.extend(self.alone.take(as_of, range));
         self.peers.iter_mut().filter(|(other, _)| **other != peer).for_each(|(_, it)| it.stamps.close(as_of, range));
         alone.into_iter().for_each(|stamps| self.add(now, peer, stamps));
+        self.joined.take();
     }
 
     /// Takes the peers that are linked, each with whether it is live. Returns what the node has come to hold alone.
@@ -84,13 +90,19 @@ impl Holders {
             linked.contains_key(peer) && !it.stamps.is_empty()
         });
         self.alone.expire(alive_from);
+        self.joined.take();
         left
     }
 
     /// The stamps that count as held alone, as far as this peer is concerned. They are in order.
     pub fn alone_for(&self, peer: Option<NodeKey>) -> Vec<SliceRange> {
-        let mut all = self.alone.to_vec();
-        all.extend(self.peers.values().filter(|it| it.is_silent).flat_map(|it| it.stamps.ranges()));
+        let joined = self.joined.get_or_init(|| {
+            let mut all = self.alone.to_vec();
+            all.extend(self.peers.values().filter(|it| it.is_silent).flat_map(|it| it.stamps.ranges()));
+            join(&mut all);
+            all
+        });
+        let mut all = joined.clone();
         for (_, it) in self.peers.iter().filter(|(other, _)| Some(**other) != peer) {
             all.extend(it.sole_at.into_iter().flat_map(|at| it.stamps.entered_by(at, SliceRange::ALL)));
         }
