@@ -1,7 +1,7 @@
 //! A node opens its outbound slots by degrees after a start, as far as processors are short.
 
 use tidewire_protocol::wire::Mark;
-use tidewire_protocol::{Config, Message};
+use tidewire_protocol::{Config, Input, Message};
 
 use crate::network::{Network, address_of};
 use crate::{milliseconds, seconds};
@@ -36,7 +36,7 @@ fn time_to_open(network: &mut Network, node: usize) -> usize {
 #[test]
 fn a_node_that_has_time_has_all_its_links_within_two_seconds_of_a_restart() {
     let mut network = settled();
-    network.restart(3);
+    network.restart_without_seeds(3);
     assert!(time_to_open(&mut network, 3) <= 20);
 }
 
@@ -48,7 +48,7 @@ fn a_starved_network_starts_with_few_links_and_denies_nothing_until_it_has_all()
     network.accept(7, &held_alone[0]);
     network.heal();
     (0..NODES).for_each(|node| network.ration(node, milliseconds(200)));
-    (0..NODES).for_each(|node| network.restart(node));
+    (0..NODES).for_each(|node| network.restart_without_seeds(node));
     network.run_for(seconds(4));
     assert!((0..NODES).all(|node| (1..=8).contains(&outbound(&network, node))));
     network.assert_undenied(3, &held_alone);
@@ -70,7 +70,7 @@ fn peers_that_say_that_they_are_starved_and_have_not_caught_up_only_slow_that_do
             other => Some(other),
         });
     }
-    network.restart(NODES - 1);
+    network.restart_without_seeds(NODES - 1);
     assert!((100..=160).contains(&time_to_open(&mut network, NODES - 1)));
 }
 
@@ -79,7 +79,9 @@ fn a_node_with_a_slot_for_each_of_its_only_peers_dials_them_at_once_however_star
     let mut network = settled();
     let node = network.join(Config { discovers: false, ..Config::default() }, &Vec::from_iter(0..NODES));
     network.ration(node, milliseconds(200));
+    let book = network.remembered(node);
     network.restart(node);
+    book.into_iter().for_each(|entry| network.tell(node, Input::Recalled(entry)));
     network.run_for(seconds(2));
     assert_eq!(outbound(&network, node), NODES);
 }
