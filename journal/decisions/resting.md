@@ -45,6 +45,7 @@ Now the node accepts nothing while it is slow, and no peer leaves before it has 
 - **That the parities need groups only for what has come.** A stuck payment arrives last, when its group is full, and was then never explained.
 - **That a rest must end as soon as a third of the peers seem late.** One hiccup keeps a mark firm for 4 s, so rests ended and began again, and more payments got stuck in between.
 - **That a rising flood must put a rest off.** A starved node's own rate rises and falls, which cost 4 s. It goes by fresh echoes instead.
+- **That a node which is late among prompt peers is slow.** In a simulated heal on a fifth of a core, the first nodes to fetch the backlog rested, and 0.3% of answers were `busy`. So a replay that came before the lateness now explains it.
 
 ## What it costs
 

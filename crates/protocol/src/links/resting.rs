@@ -10,6 +10,7 @@
 //! has chosen, and cuts off nobody. Peers can stage lateness, but not the node's own missed deadlines.
 //!
 //! **Nobody begins to rest while a third of its outbound peers say that they are late too.** Its load would only move to others that have no time for it.
+//! Nor does a node that a heal has made late. That ends by itself, and its clients are owed service meanwhile.
 
 use std::time::Duration;
 
@@ -26,6 +27,9 @@ const QUEUE_MAX: Duration = Duration::from_millis(700);
 const SHORT_FOR: Duration = Duration::from_millis(1500);
 /// It stops once half of its outbound peers have been late too for so long. One hiccup keeps a mark firm for 4 s.
 const COMMON_FOR: Duration = Duration::from_secs(5);
+/// A heal that came before the lateness explains it, until so long after its last sign, and for so long in all.
+const AFTERMATH: Duration = Duration::from_secs(10);
+const HEAL_MAX: Duration = Duration::from_secs(120);
 /// So many peers are then pushed its submissions that have no receipt.
 const HEIRS: usize = 2;
 /// A rest ends once the node has had time to spare for so long, or has kept up without any for five times as long.
@@ -41,6 +45,8 @@ pub(crate) struct Symptoms {
     /// It has had to wait for a processor in a flood that is more than light, and is not just starting.
     pub is_starved: bool,
     pub is_flood_late: bool,
+    /// It is fetching a backlog, or serving one.
+    pub is_healing: bool,
     pub has_caught_up: bool,
     /// It may have lost something, or is full and speaks for the nodes beyond it. No statement shows that.
     pub must_be_heard: bool,
@@ -56,9 +62,12 @@ pub(crate) struct Rest {
     /// When the node last had time to spare, and when it last had none.
     spare_at: Instant,
     short_at: Instant,
-    /// When it last kept up, and when it last did not.
+    /// When it was last not late, when it last was, and when it last had yet to catch up.
     prompt_at: Instant,
-    late_at: Instant,
+    late_at: Option<Instant>,
+    unsure_at: Instant,
+    /// The first and the last sign of a heal that explains it.
+    heal: Option<(Instant, Instant)>,
     /// When most of its outbound peers were last prompt.
     alone_at: Instant,
     ended_at: Option<Instant>,
@@ -85,6 +94,10 @@ impl Links {
         let it = &mut self.rest;
         *if symptoms.is_short_of_time { &mut it.short_at } else { &mut it.spare_at } = now;
         it.is_closed &= it.is_on || now - it.short_at < it.calm;
+        it.heal.take_if(|(_, last_at)| now - *last_at >= AFTERMATH);
+        if symptoms.is_healing && (it.heal.is_some() || it.late_at.is_none_or(|at| now - at >= AFTERMATH)) {
+            it.heal = Some((it.heal.map_or(now, |(first_at, _)| first_at), now));
+        }
         if !it.is_on && !symptoms.is_starved {
             it.prompt_at = now;
             return None;
@@ -99,13 +112,14 @@ impl Links {
         let is_witnessed = witnesses >= PROMPT_MIN && 3 * witnesses >= 2 * count(&is_fresh);
         let it = &mut self.rest;
         it.alone_at = if 2 * prompt > all { now } else { it.alone_at };
-        let may_begin = 3 * prompt >= 2 * all && !symptoms.must_be_heard;
+        let is_explained = it.heal.is_some_and(|(first_at, _)| now - first_at < HEAL_MAX);
+        let may_begin = 3 * prompt >= 2 * all && !is_explained && !symptoms.must_be_heard;
         let must_end = now - it.alone_at >= COMMON_FOR || symptoms.must_be_heard;
-        it.prompt_at = if is_late { it.prompt_at } else { now };
-        it.late_at = if is_late || !symptoms.has_caught_up { now } else { it.late_at };
+        (it.prompt_at, it.late_at) = if is_late { (it.prompt_at, Some(now)) } else { (now, it.late_at) };
+        it.unsure_at = if is_late || !symptoms.has_caught_up { now } else { it.unsure_at };
         // Until it has caught up, its peers' questions would only meet its doubt. But gaps may keep it from that until diallers are back.
         let calm = if symptoms.has_caught_up { it.calm } else { it.calm + CATCHING_UP_MAX };
-        if it.is_on && (must_end || now - it.short_at >= calm || now - it.late_at >= 5 * it.calm) {
+        if it.is_on && (must_end || now - it.short_at >= calm || now - it.unsure_at >= 5 * it.calm) {
             (it.is_on, it.is_news, it.is_closed, it.ended_at) = (false, true, !must_end, Some(now));
         } else if !it.is_on && is_late && may_begin && is_witnessed && now - spare_at >= SHORT_FOR {
             let is_relapse = it.ended_at.is_some_and(|at| now - at < RELAPSE_WITHIN);

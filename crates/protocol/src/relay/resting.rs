@@ -13,11 +13,13 @@ use tidewire_transaction::Slice;
 impl<P: Pool> Relay<P> {
     pub(super) fn review_rests(&mut self, conditions: Conditions) {
         let (now, mark, readiness) = (self.context.now, &self.repair.mark, &self.repair.readiness);
+        let replay = &self.repair.replay;
         let symptoms = Symptoms {
             is_short_of_time: conditions.is_short_of_time,
             is_starved: mark.mark().is_firm && !readiness.is_starting(now),
             is_flood_late: mark.mark().lag > 0 || conditions.pace == Pace::Behind,
             must_be_heard: self.links.ways.is_in_doubt || self.holdings.pool.has_lost_any() || self.holdings.is_full(),
+            is_healing: replay.is_on() || replay.pressure.is_under_way(now) || self.followers.count(now) > 0,
             has_caught_up: readiness.unverified_before().is_none(),
         };
         if let Some(late_for) = self.links.review_rest(now, symptoms) {

@@ -183,3 +183,21 @@ fn nobody_rests_after_a_pause_or_among_slow_peers_or_among_those_of_an_earlier_r
         }
     }
 }
+
+/// Its answers queue behind the backlog, and fetching that takes all its time.
+#[test]
+fn nor_does_a_node_that_a_heal_has_made_late() {
+    let mut network = network(|_, _| {});
+    network.cut_off([SLOW]);
+    network.load(&[1], 4000, seconds(8));
+    network.limit_downlink(SLOW, 400_000);
+    network.heal();
+    while network.fetched(SLOW) < 100_000 {
+        pay(&mut network, milliseconds(100));
+    }
+    slow_down(&mut network, SLOW, 1500);
+    for _ in 0..60 {
+        pay(&mut network, milliseconds(100));
+        assert!(!is_resting(&network, SLOW));
+    }
+}
