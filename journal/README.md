@@ -48,6 +48,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [backlog first](decisions/backlog-first.md) | Why nodes that restart together on a full machine took so long, and in which order they now catch up |
 | [the mark](decisions/the-mark.md) | Why links compare only what the flood has finished, and few at a time |
 | [common-restart](decisions/common-restart.md) | Why a crowded network does not come back from a power cut, and what each remedy gains |
+| [slow-start](decisions/slow-start.md) | Opening links by degrees after a restart, a share for ticks, and what did not end the collapse |
 | [catching-up](decisions/catching-up.md) | Comparing counts, and seldom, in a heal |
 | [overtaking](decisions/overtaking.md) | When a pull gets a transaction before the flood does |
 | [ablations](decisions/ablations.md) | What each rule buys, and the two that bought nothing |
