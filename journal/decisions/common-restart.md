@@ -1,6 +1,6 @@
 # Why a crowded network does not come back from a power cut
 
-- **The problem.** 150 nodes with 32 links are killed at 1,200 tx/s, and start together on the 8 cores that carried them. Next to nothing is delivered again ([T1470](../bugs/open/T1470-common-restart-collapses.md)).
+- **The problem.** 150 nodes with 32 links are killed at 1,200 tx/s, and start together on the 8 cores that carried them. Next to nothing is delivered again ([T1470](../bugs/closed/T1470-common-restart-collapses.md)).
 - **The cause.** A listener's work for each link grows with how much the two differ. After a common restart all its 112 links differ, and that work takes its whole share of a core. Most of it is evidence for a departure: writing gaps to disk, and sending samples. The node then moves no payments, so it differs more.
 - **The number.** Nodes that begin with 4 outbound links, and do not save their linked peers' gaps, heal in 16.5 to 29.2 s, against never.
 - **The state.** [Since built](slow-start.md). The switches below are in [a patch](common-restart.patch) for `c97b223f`. **They are unsafe, and only show causes.**

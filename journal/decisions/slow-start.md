@@ -2,7 +2,7 @@
 
 **Status:** current. It builds what [common-restart](common-restart.md) had traced.
 
-- **The problem.** 150 nodes with 32 links that are killed under load, and start together, never deliver again ([T1470](../bugs/open/T1470-common-restart-collapses.md)).
+- **The problem.** 150 nodes with 32 links that are killed under load, and start together, never deliver again ([T1470](../bugs/closed/T1470-common-restart-collapses.md)).
 - **The choice.** A restarted node begins with four outbound links, and opens the rest as processors allow (`links/growth.rs`). A starved thread gives its ticks a fifth of its time. Saves are cheaper, and none is later. A status waits for the next tick.
 - **The number.** The heal takes 16 to 21 s on 7 or 8 cores, against never.
 - **The misses.** On 6 cores it takes 48 s or more, and on 5, which just carry the control, it does not end. Nodes answer reads only after about 50 s.

@@ -28,3 +28,4 @@
   | Overhead, B | 9.4 to 15.0 | 9.7 to 11.7 |
 
   So it takes a slower machine, or neighbours that are collapsing themselves. Those runs do not say which change since 0.2.1 has brought it. They do show what [fetching the backlog first](../../decisions/backlog-first.md) and the changes beside it gain in a heal.
+- **Since,** a restarted node [opens its links by degrees, and ticks have a share](../../decisions/slow-start.md#the-collapse-after-a-surge-or-a-pause). That page traces the collapse after a pause. A tenth's restart got by on four cores in two runs of three, and a pause of half in none.
