@@ -89,7 +89,7 @@ fn remove(file: &LetterFile, reading: Reading) -> io::Result<()> {
 
 /// Goes on past a file that cannot be read.
 fn print(data_dir: &Path, form: &OutputFlags) -> Result<Vec<(LetterFile, Reading)>> {
-    let (mut output, mut printed) = (BufWriter::new(io::stdout().lock()), HashSet::new());
+    let (mut output, mut printed) = (BufWriter::new(crate::stdio::output()), HashSet::new());
     let (mut read, mut is_complete) = (Vec::<(LetterFile, Reading)>::new(), false);
     // A running node may replace the newest file meanwhile.
     while !std::mem::replace(&mut is_complete, true) {

@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result};
 use std::fmt::Display;
-use std::io::{self, BufWriter, Write};
+use std::io::{BufWriter, Write};
 use tidewire_client::{Receipt, Setback, SubmitError, TransactionId};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
@@ -74,7 +74,7 @@ impl Printer {
         mut answers: mpsc::Receiver<Answer<T>>,
         has_given_up: impl Fn() -> bool,
     ) -> Printed {
-        let (mut outcome, mut output) = (Outcome::Done, BufWriter::with_capacity(1 << 16, io::stdout().lock()));
+        let (mut outcome, mut output) = (Outcome::Done, BufWriter::with_capacity(1 << 16, crate::stdio::output()));
         let (mut number, mut is_cut_short, mut next, mut has_output) = (0u64, false, None, true);
         while let Some(answer) = next.take().or_else(|| self.interruption.unless_first(answers.recv()).flatten()) {
             let Ok(answer) = answer.blocking_recv() else {

@@ -44,7 +44,7 @@ fn get(flags: Flags) -> Result<Outcome> {
     // Reading has a thread of its own, so that an answer is printed without waiting for the next line of input.
     let (queue, mut input) = mpsc::channel(32 * GROUP_MAX);
     std::thread::spawn(move || given_or_piped(flags.ids).try_for_each(|id| queue.blocking_send(id)).is_ok());
-    let (mut outcome, mut output) = (Outcome::Done, io::stdout().lock());
+    let (mut outcome, mut output) = (Outcome::Done, crate::stdio::output());
     let (mut group, mut size, mut size_max) = (Vec::new(), 1, GROUP_MAX);
     while input.blocking_recv_many(&mut group, size) > 0 {
         let (began, count) = (Instant::now(), group.len());
@@ -106,6 +106,6 @@ pub(super) fn given_or_piped(given: Vec<TransactionId>) -> impl Iterator<Item = 
             .with_context(|| format!("line {number}"))
     };
     let is_not_blank = |(line, _): &(Result<Vec<u8>>, u64)| !line.as_ref().is_ok_and(|it| it.trim_ascii().is_empty());
-    let piped = given.is_empty().then(|| lines(io::stdin()).zip(1..).filter(is_not_blank).map(parse));
+    let piped = given.is_empty().then(|| lines(crate::stdio::input()).zip(1..).filter(is_not_blank).map(parse));
     given.into_iter().map(Ok).chain(piped.into_iter().flatten())
 }

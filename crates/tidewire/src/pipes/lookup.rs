@@ -27,7 +27,7 @@ pub fn run(flags: Flags) -> ExitCode {
 
 fn look_up(flags: Flags) -> Result<Outcome> {
     let (network, runtime) = flags.network.open()?;
-    let (mut outcome, mut output) = (Outcome::Done, BufWriter::new(io::stdout().lock()));
+    let (mut outcome, mut output) = (Outcome::Done, BufWriter::new(crate::stdio::output()));
     let mut input = get::given_or_piped(flags.ids).fuse();
     loop {
         let valid =

@@ -75,7 +75,7 @@ fn watch(flags: Flags) -> Result<Outcome> {
     let options =
         FollowOptions { after, from, stop_at_end: no_follow, partial, gaps, bodies, sample, key, keys, shard, binary };
     if position {
-        writeln!(io::stdout(), "{}", runtime.block_on(network.position_now(&options))?)?;
+        writeln!(crate::stdio::output(), "{}", runtime.block_on(network.position_now(&options))?)?;
         return Ok(Outcome::Done);
     }
     crate::allocate_for_many_threads();
@@ -128,7 +128,7 @@ fn parse_time(text: &str) -> Result<SystemTime> {
 }
 
 async fn print(mut follower: Follower, flags: &OutputFlags) -> Result<()> {
-    let mut output = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+    let mut output = BufWriter::with_capacity(1 << 16, crate::stdio::output());
     while let Some(arrivals) = follower.next().await? {
         let voids = follower.voids();
         for Arrival { id, admitted_at_ms, transaction, position } in arrivals {
