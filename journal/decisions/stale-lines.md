@@ -11,10 +11,12 @@ T311's fix shortened such a line's patience to 10 s if more input was waiting. A
 
 All three come from keeping the rule in one line's patience, when it is about an outage and the queue.
 
-**The rule** is in `client/src/network/queue/stale.rs`. The queue notes when stale lines began to hold up others, and all lines that it had taken by then share the 10 s from that time.
+**The rule** is in `client/src/network/queue/stale.rs`. The queue notes when stale lines began to hold up others, and all lines that were taken or stamped by then share the 10 s from that time.
 After those, a line ends with its next round in which it is stale. Its patience is untouched. Once one has ended, those behind it pass over, for one round, the nodes that it could not reach.
 
 **A wrong guess** was that a node in reach says `clock`. If the silent node had announced the payment, it says that it cannot tell, for the payment's whole life (T2082). That now counts too.
+
+A second was that the lines of an outage have all been taken when it shows. Whole transactions can grow old in the input, and each batch of those then waited anew. So stamps count too.
 
 **Options,** none of which was built:
 

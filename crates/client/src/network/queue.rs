@@ -107,8 +107,8 @@ struct Queue<'a, F> {
     round_rest: Duration,
     accepted_at: Option<Instant>,
     aside_led_at: Instant,
-    /// When the lines that it had taken by then began to hold up others by being [stale](stale).
-    stale_at: Option<Instant>,
+    /// When the latest wait for [stale] lines began, also by this machine's clock.
+    stale_at: Option<(Instant, u64)>,
 }
 
 impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {

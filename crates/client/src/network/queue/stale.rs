@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::{Line, Queue};
+use crate::Moment;
 use crate::network::Unavailable;
 
 /// Nodes that come back from one outage do so at about the same time.
@@ -21,9 +22,11 @@ impl<F> Queue<'_, F> {
         if !holds_up_others || !line.pending.is_stale() {
             return false;
         }
+        let created_ms = line.pending.to_send().map_or(0, |it| it.id().created_ms);
         let (tries, now) = (&mut line.pending.tries, Instant::now());
-        let since = self.stale_at.filter(|&at| tries.made_at <= at).unwrap_or(now);
-        self.stale_at = self.stale_at.max(Some(since));
+        // One that was neither taken nor stamped by then is of another outage.
+        self.stale_at.take_if(|&mut (at, at_ms)| tries.made_at > at && created_ms > at_ms);
+        let &mut (since, _) = self.stale_at.get_or_insert_with(|| (now, Moment::now().unix_ms()));
         if *tries.gives_way_at.get_or_insert(since + STALE_WAIT) <= now {
             tries.lose_patience();
         }
