@@ -198,14 +198,15 @@ impl Barrier {
 
     /// The slices for which the round waits for a peer's names.
     pub fn unnamed(&self, link: LinkId) -> impl Iterator<Item = (Slice, u64)> {
-        self.round.iter().filter_map(move |round| round.legs.get(&link)).flat_map(Leg::unnamed)
+        let leg = self.round.iter().filter_map(move |round| round.legs.get(&link));
+        leg.flat_map(|leg| &leg.unnamed).map(|(&slice, &count)| (slice, count))
     }
 
     /// A peer has named all that the node lacks in these slices, in answer to a question that was sent then.
     pub fn named(&mut self, link: LinkId, asked_at: Instant, slices: &[Slice]) {
         let round = self.round.as_mut().filter(|round| asked_at > round.began_at);
         if let Some(leg) = round.and_then(|round| round.legs.get_mut(&link)) {
-            slices.iter().for_each(|&slice| leg.named(slice));
+            slices.iter().for_each(|slice| _ = leg.unnamed.remove(slice));
         }
     }
 

@@ -17,7 +17,7 @@ pub(crate) struct Budgets {
     /// For the slices that have changed, and that a peer has the node hash again.
     pub rehashing: Work,
     /// The admissions whose stamps are not of the present. Each may call for splits.
-    late: Rate<LATE_MEMORY_MS>,
+    pub late: Rate<LATE_MEMORY_MS>,
 }
 
 impl Budgets {
@@ -39,7 +39,7 @@ impl Budgets {
     /// The node admits so many a second.
     pub fn tick(&mut self, now: Instant, rate: f64) {
         self.earned().for_each(|work| work.scale_to(rate));
-        self.splits.allow_for(self.late_rate(now));
+        self.splits.allow_for(self.late.per_second(now));
     }
 
     /// So many first copies have been pulled from a peer.
@@ -51,14 +51,6 @@ impl Budgets {
     pub fn served(&mut self, link: LinkId, count: usize) {
         self.answering.refund(link, count);
         self.splits.refund(link, count);
-    }
-
-    pub fn admitted_late(&mut self, now: Instant) {
-        self.late.add(now, 1);
-    }
-
-    pub fn late_rate(&self, now: Instant) -> f64 {
-        self.late.per_second(now)
     }
 
     /// Those that grow with the traffic.

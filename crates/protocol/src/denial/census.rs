@@ -10,9 +10,9 @@ use crate::{Finding, LinkId, Output, Ticket};
 
 pub(super) struct Census {
     /// In the order of the question.
-    clients: Vec<(Ticket, TransactionId)>,
+    pub clients: Vec<(Ticket, TransactionId)>,
     /// For each of them. A peer that forwards a question replies twice.
-    holders: Vec<BTreeSet<LinkId>>,
+    pub holders: Vec<BTreeSet<LinkId>>,
 }
 
 impl Census {
@@ -25,14 +25,6 @@ impl Census {
         let mut keys = BTreeSet::new();
         let mut counts = |link| links.get(link).is_some_and(|it| keys.insert(it.link.key));
         candidates.iter().copied().filter(|&link| counts(link)).collect()
-    }
-
-    pub fn id(&self, index: u16) -> TransactionId {
-        self.clients[usize::from(index)].1
-    }
-
-    pub fn count(&mut self, index: u16, holder: LinkId) {
-        self.holders[usize::from(index)].insert(holder);
     }
 
     /// Peers keep what has expired a little longer, but only for each other.

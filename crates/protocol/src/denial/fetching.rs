@@ -88,7 +88,7 @@ impl Fetcher {
         if node.holdings.is_full() || self.wanted.len() >= WANTED_MAX {
             return ticket.into_iter().for_each(|ticket| conclude(node.context, ticket, Finding::Exists));
         }
-        let from = if node.knowledge.is_live(id.slice()) { now + FLOOD_WAIT } else { now };
+        let from = if node.live.contains(id.slice()) { now + FLOOD_WAIT } else { now };
         let holder = (source == Source::Held).then_some((link, from));
         let want = self.wanted.entry(id).or_insert(Want { holder, until: now + WAIT, ..Want::default() });
         want.holder = want.holder.or(holder.filter(|_| !want.is_fetched));

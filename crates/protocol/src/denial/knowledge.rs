@@ -13,15 +13,12 @@ pub(crate) trait Knowledge {
     fn may_lack_in(&self, now: Instant, stamps: SliceRange, have_peers_been_asked: bool) -> bool;
 
     /// Whether that must stop this peer's denials too.
-    fn doubts_for(&self, now: Instant, asker: LinkId, stamps: SliceRange, is_of_id: bool) -> bool;
+    fn doubts_for(&self, now: Instant, asker: Option<LinkId>, stamps: SliceRange, is_of_id: bool) -> bool;
 
     /// Whether its clients are refused in this slice, whatever its peers say.
     fn is_undeniable(&self, now: Instant, slice: Slice) -> bool;
 
     fn role(&self, now: Instant, link: LinkId) -> Role;
-
-    /// Whether the flood may still be bringing transactions of this slice.
-    fn is_live(&self, slice: Slice) -> bool;
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -50,4 +47,9 @@ pub(crate) struct Role {
     pub gives_cause: bool,
     /// The stamps in which it is known to. No ID there is denied without its own "no".
     pub owes: Option<SliceRange>,
+}
+
+/// Whether there is a range, and it overlaps these stamps.
+pub(crate) fn meets(range: Option<SliceRange>, stamps: SliceRange) -> bool {
+    range.is_some_and(|it| it.within(stamps).width() > 0)
 }

@@ -12,7 +12,7 @@ use tidewire_transaction::TransactionId;
 
 use super::census::Census;
 use super::peers::Peers;
-use super::{Answer, Knowledge, Node, Role, WAIT, patience, touches};
+use super::{Answer, Knowledge, Node, Role, WAIT, meets, patience};
 use crate::wire::{Proof, Remark, Topic, Word};
 use crate::{Instant, LinkId, Pool, SliceRange, Ticket};
 
@@ -212,7 +212,7 @@ impl Wave {
         let mut is_partial = matches!(self.origin, Origin::Peer { is_partial: true, is_vouched: false, .. });
         let (mut is_sure, mut is_doubted, mut has_no) = (self.is_vouched(), false, false);
         for &(leg, is_late) in legs {
-            let (answer, owes) = (leg.answer(index, is_late), touches(leg.role.owes, stamps));
+            let (answer, owes) = (leg.answer(index, is_late), meets(leg.role.owes, stamps));
             if !answer.allows_absence(leg.role.is_stranger && !owes) && (owes || !self.is_vouched()) {
                 // A peer's peer that has left is no cause for doubt at first hand.
                 if !(leg.has_left && matches!(self.origin, Origin::Peer { .. })) {

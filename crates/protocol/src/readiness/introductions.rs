@@ -3,7 +3,7 @@
 use tidewire_transaction::Slice;
 
 use super::Readiness;
-use super::standing::meets;
+use crate::denial::meets;
 use crate::links::Links;
 use crate::wire::{Folder, Place, Pseudonym};
 use crate::{Identity, Instant, LinkId, Run, SliceRange};

@@ -8,7 +8,7 @@ use super::record::Record;
 use super::witness::Witness;
 use super::word::DOUBT_MAX;
 use crate::absence::OpenGap;
-use crate::denial::{Role, Standing};
+use crate::denial::{Knowledge, Role, Standing, meets};
 use crate::types::range::{hull, join, touches};
 use crate::wire::Word;
 use crate::{Instant, LinkId, PeerDoubt, SliceRange};
@@ -64,45 +64,9 @@ impl Readiness {
         hull(self.absence.iter().map(|it| SliceRange { start: Slice(0), end: it.end }).chain(self.uncrossed()))
     }
 
-    /// Whether the peers' "no" is not enough in a slice: a node that cannot be asked may hold more there, or a backlog is owed.
-    pub fn is_undeniable(&self, now: Instant, slice: Slice) -> bool {
-        let has_it = |ranges: &[Option<SliceRange>]| ranges.iter().flatten().any(|it| it.contains(slice));
-        let is_overruled = || self.witnesses.values().any(|it| self.vouches(it) && !has_it(&it.word.heeded.caveat.0));
-        // A linked peer's reply has its own caveat, and those of others too if it forwards the question.
-        let is_caveated = self.hearsay.unfed == 0 && has_it(&self.hearsay.caveat.0[1..])
-            || self.hearsay.last_words(now).any(|it| has_it(&it.caveat.0));
-        self.is_unaskable(now, SliceRange::of_slice(slice))
-            || is_caveated && slice < self.latest_stamp() && !is_overruled()
-            || self.hearsay.unfed > 0 && self.trusted().any(|it| it.is_bypassed())
-            || self.is_behind() && self.trusted().any(|it| it.record.is_lacking_in(now, slice))
-    }
-
-    /// Whether the node has a reason of its own to think that it may lack something with these stamps.
-    /// A full node can never cover the peer of a gap that is back, so it is enough that those `have_been_asked` for the very ID.
-    pub fn may_lack_in(&self, now: Instant, stamps: SliceRange, have_been_asked: bool) -> bool {
-        self.tracker.gaps.touch(stamps) && !(have_been_asked && self.was_full()) || self.is_unaskable(now, stamps)
-    }
-
     /// Whether its own question could miss that.
     fn is_unaskable(&self, now: Instant, stamps: SliceRange) -> bool {
         self.awaits_dials || meets(self.out_of_reach(), stamps) || self.doubts_for(now, None, stamps, true)
-    }
-
-    /// Whether it knows at first hand that a node which nobody can ask may hold more there than the asker does.
-    /// What a node leaves out since it is stopping is not that: its sender is still passing it on, and the node proves it if asked.
-    /// The peer of a gap that is back can be asked only for an ID. But a full node could never cover it.
-    pub fn doubts_for(&self, now: Instant, asker: Option<LinkId>, stamps: SliceRange, is_of_id: bool) -> bool {
-        let asker = asker.and_then(|link| self.witnesses.get(&link));
-        let spares_returned = is_of_id || self.was_full();
-        let is_owed =
-            if spares_returned { self.tracker.gaps.are_out_of_reach(stamps) } else { self.tracker.gaps.touch(stamps) };
-        let binds = |gap: &OpenGap| {
-            !(gap.is_back && spares_returned) && touches(&gap.stamps, stamps) && !self.is_spared(asker, gap)
-        };
-        is_owed && self.tracker.gaps.iter().any(binds)
-            || meets(self.uncrossed(), stamps)
-            || self.was_full() && self.hearsay.last_words(now).next().is_some()
-            || self.unfed_by_departed(now) > 0
     }
 
     /// What may lie beyond a full peer, or has been left out since the node is stopping.
@@ -113,50 +77,6 @@ impl Readiness {
                 .into_iter()
                 .chain(self.uncrossed()),
         )
-    }
-
-    pub fn standing(&self, now: Instant, asker: LinkId) -> Standing {
-        let (told, key) = (self.witnesses[&asker].word.told, self.witnesses[&asker].identity.key);
-        let is_unheard = |it: &Record| it.is_silent || it.is_mute || it.is_stalled;
-        let unheard = self.witnesses.iter().filter(|(_, it)| is_unheard(&it.record) && it.identity.key != key);
-        // Nobody can ask such a peer, and its backlog may lie anywhere.
-        let has_stopped_short = |it: &Witness| {
-            let is_owing = it.record.has_open_pull || it.record.has_count_from(now);
-            it.record.is_silent && is_owing && it.deliveries.is_supplying(now) && it.identity.key != key
-        };
-        let stranded = self.witnesses.values().any(has_stopped_short).then(|| self.all_stamps());
-        Standing {
-            word: if self.grounds.is_whole { Word::Sure } else { Word::Neutral },
-            may_lack: self.has_lapsed() || self.hearsay.unfed > 0,
-            is_behind: told.is_behind(),
-            caveat: stranded.or(self.grounds.unproven_but_by(key).filter(|_| !told.is_behind())),
-            unheard: hull(unheard.filter_map(|(&link, _)| self.owed_by(link))),
-        }
-    }
-
-    pub fn role(&self, now: Instant, link: LinkId) -> Role {
-        let it = &self.witnesses[&link];
-        let (word, owes) = (it.word.heeded, self.owed_by(link));
-        // A full peer cannot end its gaps by holding, but the node hears from all whom it could owe.
-        let is_bypassed = it.is_bypassed() && word.own_caveat().is_none();
-        let may_lead_to_more = it.record.is_overdue(now) || it.is_outbound && word.is_behind();
-        Role {
-            owes,
-            is_stranger: it.is_stranger,
-            is_delivering: if it.is_outbound {
-                it.deliveries.is_delivering(now)
-            } else {
-                it.deliveries.is_supplying(now)
-            },
-            is_heeded: if it.is_outbound {
-                !is_bypassed
-            } else {
-                // One that forwards gives its whole reply only to the nearest asker, so no outbound peer passes that on.
-                let speaks_for_others = it.is_trusted || it.is_familiar() && word.unfed > 0;
-                it.caveat_counts_to.is_some() || speaks_for_others && self.hearsay.unfed > 0
-            },
-            gives_cause: owes.is_some() || !it.is_stranger && may_lead_to_more,
-        }
     }
 
     /// The stamps in which a linked peer is believed to hold more.
@@ -220,6 +140,84 @@ impl Readiness {
     }
 }
 
-pub(super) fn meets(range: Option<SliceRange>, stamps: SliceRange) -> bool {
-    range.is_some_and(|it| it.within(stamps).width() > 0)
+impl Knowledge for Readiness {
+    fn standing(&self, now: Instant, asker: LinkId) -> Standing {
+        let (told, key) = (self.witnesses[&asker].word.told, self.witnesses[&asker].identity.key);
+        let is_unheard = |it: &Record| it.is_silent || it.is_mute || it.is_stalled;
+        let unheard = self.witnesses.iter().filter(|(_, it)| is_unheard(&it.record) && it.identity.key != key);
+        // Nobody can ask such a peer, and its backlog may lie anywhere.
+        let has_stopped_short = |it: &Witness| {
+            let is_owing = it.record.has_open_pull || it.record.has_count_from(now);
+            it.record.is_silent && is_owing && it.deliveries.is_supplying(now) && it.identity.key != key
+        };
+        let stranded = self.witnesses.values().any(has_stopped_short).then(|| self.all_stamps());
+        Standing {
+            word: if self.grounds.is_whole { Word::Sure } else { Word::Neutral },
+            may_lack: self.has_lapsed() || self.hearsay.unfed > 0,
+            is_behind: told.is_behind(),
+            caveat: stranded.or(self.grounds.unproven_but_by(key).filter(|_| !told.is_behind())),
+            unheard: hull(unheard.filter_map(|(&link, _)| self.owed_by(link))),
+        }
+    }
+
+    /// Whether the node has a reason of its own to think that it may lack something with these stamps.
+    /// A full node can never cover the peer of a gap that is back, so it is enough that those `have_been_asked` for the very ID.
+    fn may_lack_in(&self, now: Instant, stamps: SliceRange, have_been_asked: bool) -> bool {
+        self.tracker.gaps.touch(stamps) && !(have_been_asked && self.was_full()) || self.is_unaskable(now, stamps)
+    }
+
+    /// Whether it knows at first hand that a node which nobody can ask may hold more there than the asker does.
+    /// What a node leaves out since it is stopping is not that: its sender is still passing it on, and the node proves it if asked.
+    /// The peer of a gap that is back can be asked only for an ID. But a full node could never cover it.
+    fn doubts_for(&self, now: Instant, asker: Option<LinkId>, stamps: SliceRange, is_of_id: bool) -> bool {
+        let asker = asker.and_then(|link| self.witnesses.get(&link));
+        let spares_returned = is_of_id || self.was_full();
+        let is_owed =
+            if spares_returned { self.tracker.gaps.are_out_of_reach(stamps) } else { self.tracker.gaps.touch(stamps) };
+        let binds = |gap: &OpenGap| {
+            !(gap.is_back && spares_returned) && touches(&gap.stamps, stamps) && !self.is_spared(asker, gap)
+        };
+        is_owed && self.tracker.gaps.iter().any(binds)
+            || meets(self.uncrossed(), stamps)
+            || self.was_full() && self.hearsay.last_words(now).next().is_some()
+            || self.unfed_by_departed(now) > 0
+    }
+
+    /// Whether the peers' "no" is not enough in a slice: a node that cannot be asked may hold more there, or a backlog is owed.
+    fn is_undeniable(&self, now: Instant, slice: Slice) -> bool {
+        let has_it = |ranges: &[Option<SliceRange>]| ranges.iter().flatten().any(|it| it.contains(slice));
+        let is_overruled = || self.witnesses.values().any(|it| self.vouches(it) && !has_it(&it.word.heeded.caveat.0));
+        // A linked peer's reply has its own caveat, and those of others too if it forwards the question.
+        let is_caveated = self.hearsay.unfed == 0 && has_it(&self.hearsay.caveat.0[1..])
+            || self.hearsay.last_words(now).any(|it| has_it(&it.caveat.0));
+        self.is_unaskable(now, SliceRange::of_slice(slice))
+            || is_caveated && slice < self.latest_stamp() && !is_overruled()
+            || self.hearsay.unfed > 0 && self.trusted().any(|it| it.is_bypassed())
+            || self.is_behind() && self.trusted().any(|it| it.record.is_lacking_in(now, slice))
+    }
+
+    fn role(&self, now: Instant, link: LinkId) -> Role {
+        let it = &self.witnesses[&link];
+        let (word, owes) = (it.word.heeded, self.owed_by(link));
+        // A full peer cannot end its gaps by holding, but the node hears from all whom it could owe.
+        let is_bypassed = it.is_bypassed() && word.own_caveat().is_none();
+        let may_lead_to_more = it.record.is_overdue(now) || it.is_outbound && word.is_behind();
+        Role {
+            owes,
+            is_stranger: it.is_stranger,
+            is_delivering: if it.is_outbound {
+                it.deliveries.is_delivering(now)
+            } else {
+                it.deliveries.is_supplying(now)
+            },
+            is_heeded: if it.is_outbound {
+                !is_bypassed
+            } else {
+                // One that forwards gives its whole reply only to the nearest asker, so no outbound peer passes that on.
+                let speaks_for_others = it.is_trusted || it.is_familiar() && word.unfed > 0;
+                it.caveat_counts_to.is_some() || speaks_for_others && self.hearsay.unfed > 0
+            },
+            gives_cause: owes.is_some() || !it.is_stranger && may_lead_to_more,
+        }
+    }
 }

@@ -33,7 +33,7 @@ const CATCHING_UP_FOR: Duration = Duration::from_secs(1);
 const PUT_OFF_MAX: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
-pub(super) struct Pacing {
+pub(crate) struct Pacing {
     /// When the last pass began, or the peer last agreed in everything.
     began_at: Instant,
     /// The next pass is to follow soon.
@@ -82,7 +82,7 @@ impl Pacing {
         (first != self.offered.0 || now - self.offered.1 >= ROUND_MIN) && (self.offered = (first, now), true).1
     }
 
-    /// The peer has sent something new that the flood had long left.
+    /// The peer has sent something new that the flood had long left. There may be more.
     pub fn delivered(&mut self, now: Instant) {
         (self.lies, self.delivering_until, self.is_round_short) = (0, now + DELIVERING_FOR, true);
     }

@@ -25,7 +25,8 @@ impl<P: Pool> Relay<P> {
 
     pub(super) fn with_denial<T>(&mut self, work: impl FnOnce(&mut Denial, &mut Node<P>, &mut Uploads) -> T) -> T {
         let Self { context, links, holdings, repair, .. } = self;
-        work(&mut self.denial, &mut Node { context, links, holdings, knowledge: repair }, &mut self.uploads)
+        let node = &mut Node { context, links, holdings, knowledge: &repair.readiness, live: repair.zones.live() };
+        work(&mut self.denial, node, &mut self.uploads)
     }
 
     pub(super) fn receive_inquiry(&mut self, link: LinkId, inquiry: Inquiry) -> Result<(), Violation> {

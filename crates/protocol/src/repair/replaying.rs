@@ -37,7 +37,7 @@ impl Repair {
         self.readiness.tracker.following(replay.cursors());
         let pressure = &replay.pressure;
         if pressure.is_congested(now) {
-            parties.holdings.orphans.note_congestion();
+            parties.holdings.orphans.catch_up.has_been_congested = true;
         }
         let is_crowded = pressure.is_congested(now) || pressure.is_in_aftermath(now);
         self.pulls.is_crowded = is_crowded && pressure.is_flowing(now);

@@ -26,7 +26,7 @@ pub(super) struct Leg {
     /// The ranges that are to be split, or that wait for the answer to that.
     open: BTreeMap<SliceRange, Method>,
     /// The slices for which the peer is being asked to name what the node lacks, each with its count.
-    unnamed: BTreeMap<Slice, u64>,
+    pub unnamed: BTreeMap<Slice, u64>,
     pub parity: Parity,
     /// Ranges in which the peer surely had something that the node lacked, each with the least count that could make up for that.
     shown: BTreeMap<SliceRange, u64>,
@@ -153,15 +153,5 @@ impl Leg {
             self.unnamed.insert(it.slice, theirs);
         }
         Ok(())
-    }
-
-    /// The peer has named all that the node lacks in a slice.
-    pub fn named(&mut self, slice: Slice) {
-        self.unnamed.remove(&slice);
-    }
-
-    /// The slices of which it has yet to do that.
-    pub fn unnamed(&self) -> impl Iterator<Item = (Slice, u64)> {
-        self.unnamed.iter().map(|(&slice, &count)| (slice, count))
     }
 }

@@ -89,8 +89,8 @@ fn in_a_congested_catch_up_new_orphans_are_paid_for_and_samples_do_not_grow_with
         orphans.add(&child, parent, source, Instant::default());
     }
     for now in (0..60).map(|tick| Instant::default() + Duration::from_millis(100) * tick) {
-        orphans.pull_admitted(now, Slice(1), 2000);
-        orphans.note_congestion();
+        orphans.catch_up.admitted(now, Slice(1), 2000);
+        orphans.catch_up.has_been_congested = true;
         orphans.tick(now, 7000.0);
     }
     assert_eq!(links().map(|link| orphans.sample_of(link)).sum::<usize>(), 32 * 21);
@@ -109,7 +109,7 @@ fn orphans_keep_their_limit_beside_a_catch_up_that_the_flood_outruns() {
         orphans.add(&child, parent, source, Instant::default());
     }
     for now in (0..60).map(|tick| Instant::default() + Duration::from_millis(100) * tick) {
-        orphans.pull_admitted(now, Slice(1), 350);
+        orphans.catch_up.admitted(now, Slice(1), 350);
         orphans.tick(now, 7000.0);
     }
     assert!(!orphans.is_given_up(LinkId(1)));
