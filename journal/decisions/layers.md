@@ -46,6 +46,33 @@ Among the 14 longest repeated passages, one was a true copy worth merging, of 13
 
 So a much smaller protocol needs fewer promises, or new designs, and not tidying. The largest candidates are the rules for thin uplinks, with about 1,800 lines in `flood/uplink*` and `flood/first_hop/`, and readiness, with 5,100.
 
+## A second pass, with the same behaviour
+
+At `0b314b36` the protocol had 42,018 lines. The aim was to lose 1,360 by tidying alone. **It lost 1,007**, and new mechanisms added more than that meanwhile.
+
+| Step | Lines saved | What went |
+|---|---|---|
+| `250de078` | 571 | Constructors that `Default` derives, getters, a range that nobody read, second copies of `Awaited` and `Tally`. The responder's four maps became one |
+| `b4adb8fd` | 239 | Methods of the flood that only passed a call on to one of its parts, and all bundles of parties but one |
+| `622e756c` | 95 | Parameters and tuples that the receiver can work out |
+| The last | 102 | Readiness answers questions itself, in place of `Repair` passing them on. More getters |
+
+The price is that more fields can be written from outside their module.
+
+Sameness was shown with a temporary patch that hashed the first 100,000 outputs of each run in each of 1,117 stories. All hashes matched the base's, and so did the reports of `tidewire-lab sim search` for eight seeds.
+Longer stories were not compared to their ends. The last step was compared on the first 15,000 outputs only, and not in the simulator.
+
+What did not work:
+
+- **Looking for copies.** Of 224 similar pairs that a tool found, 217 shared only their shape. The two Gaussian eliminations and the two caches of sums differ on purpose.
+- **Shared helpers** for backoffs, numbered rings, rotations, fading peaks and paid work. Each use differs a little, so a helper costs as many lines as it saves.
+- **Dropping releases before 0.2.1.** Only the old hello and a few tests of features serve them, and tests use those. 0.2.1 itself needs surveys and snapshots.
+- **Showing the dialer to the relay**, in place of the methods of `Links` that pass calls on. That exposed seven private types, and was reverted.
+- **One `Parties` that the relay owns.** Hundreds of lines would grow longer.
+- **The wire format** is driven by tables already, and no public item was unused.
+
+About 100 lines of the same kind are left, in `Readiness::new`, `Rate::new`, the iterators of `LinkMap`, and the getters of `RoundTrip` and of the absence.
+
 ## Why a digest's check keeps its own walk
 
 This was reasoned from the code, and not built. A check now reads answers as the reconciler does, but still chooses its own ranges.
