@@ -311,7 +311,11 @@ pub fn may_reach(disk: &dyn Disk, entry: &tidewire_transaction::Entry) -> bool {
     let reaches = |name: &String| {
         let Some(file) = SegmentName::parse(name).filter(|it| it.number == position.segment()) else { return false };
         let size = disk.open(name).and_then(|it| it.size()).unwrap_or(u64::MAX);
-        file.tag.is_some() || size > u64::from(position.origin()) + u64::from(entry.size)
+        // A copy of a pool that is in use ends in filler, which repeats four bytes.
+        let mut start = [0; 32];
+        let is_read = disk.open(name).and_then(|it| it.read(position.origin().into(), &mut start)).is_ok();
+        let is_filler = is_read && start != [0; 32] && start[4..] == start[..28];
+        file.tag.is_some() || size > u64::from(position.origin()) + u64::from(entry.size) && !is_filler
     };
     disk.list().map_or(true, |names| names.iter().any(reaches))
 }

@@ -8,4 +8,4 @@
 - **Cause:** Neither knows what it has lost, so neither can tell that the other has not lost the same. After a clean stop the slices' digests would tell.
 - **Not built:** To save those digests at each sync, which would be work on the path of every OK. Under load they would prove nothing either, since what was in flight at the crash arrives in the same slices.
   After a loss of power, the pledge may lack the last second's OKs, which only a second sync before each would rule out.
-- **Test:** The case `two_damaged_nodes_cannot_vouch_for_each_other` is expected to fail.
+- **Test:** The case `two_damaged_nodes_cannot_vouch_for_each_other` is expected to fail. So is `upgrade_beside_a_damaged_pool_refuses`, which came with the cure of W2033, and ends when that pool is removed.

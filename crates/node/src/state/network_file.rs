@@ -100,7 +100,10 @@ pub(crate) fn adopt(config: &Config, store: Store, now_ms: u64) -> Result<Adopti
     let lifetime = config.relay.lifetime;
     let floor_at = |time_ms| Slice::containing(lifetime.oldest_alive_ms(time_ms));
     let (Record { saved, has_had_peers, .. }, _) = Record::load(&config.data_dir, &lifetime, now_ms);
-    let letters_before = if has_had_peers { super::Pledged::letters_before(&config.data_dir) } else { Slice(0) };
+    let former = recorded(&store.labels().unwrap_or_default(), Some(&config.data_dir));
+    let expired = Slice::containing(former.first().map_or(lifetime, |it| it.1).oldest_alive_ms(now_ms));
+    let letters_before =
+        if has_had_peers { super::Pledged::letters_before(&config.data_dir, expired) } else { Slice(0) };
     let sure_ms = time::earliest_ms(&saved).map(|time_ms| time_ms.min(now_ms));
     let is_lifetime_new = changes.0.iter().any(|change| [TTL, MAX_CLOCK_ERROR].contains(&change.setting));
     // Peers whose clocks are behind can still pull what has just expired.

@@ -129,8 +129,7 @@ impl Replicas {
             store.settle_loss(&loss, true);
         }
         let (old, list) = ((self.list.found_at, self.list.is_replaced), &mut self.list);
-        let left = self.remains.as_mut().map(Remains::left);
-        if list.is_replaced && (!self.earlier_pool.is_there() || left == Some(Left::Nothing)) {
+        if list.is_replaced && !self.earlier_pool.is_there() {
             list.give_up_pool();
         }
         // A node that admits nothing finds each loss at the same position.
@@ -176,6 +175,9 @@ impl Replicas {
             comparison.names.clear();
             comparison.names.extend(names_of(peer));
             comparison.is_full = peer.is_full;
+            if peer.is_successor {
+                comparison.note_handover(log_end);
+            }
             self.is_unsaved |= list.note_confirmed(&comparison.names, |it| it.min(shared_before));
         }
         let has_losses = store.reader().doubted_slices().is_some();
@@ -219,9 +221,13 @@ impl Replicas {
         let mut together = self.list.replicas.iter().filter(|(_, it)| it.vouches != Vouches::Not);
         let is_vouched_for = covered.into_iter().any(|name| vouches(&name) == Vouches::Alone)
             || !self.covered.is_empty() && together.all(|(name, _)| self.covered.contains(name));
-        let is_read = self.remains.as_mut().is_none_or(|it| it.left() > Left::Some);
-        let are_pools_back = || is_read && self.list.markers.iter().all(|&it| is_back(store, it));
-        if is_vouched_for && (!self.list.is_replaced || are_pools_back()) {
+        let left = self.remains.as_mut().map_or(Left::Unreadable, |it| it.left(store));
+        let are_pools_back = left > Left::Some && self.list.markers.iter().all(|&it| is_back(store, it));
+        // What has expired counts as back, so some peer must have had the chance to refute the clock.
+        if left == Left::Nothing && are_pools_back && peers.iter().any(|it| it.is_covered) {
+            self.forget_losses();
+        }
+        if is_vouched_for && (!self.list.is_replaced || are_pools_back) {
             info!("the pool has all that an earlier peer does, so its losses without IDs are no longer in doubt");
             loss.inspect(|loss| store.settle_loss(loss, is_lacking));
             self.forget_losses();

@@ -92,8 +92,7 @@ fn damaged_files(data_dir: &Path) -> Vec<String> {
     };
     let is_book = |text: &str| text.lines().all(|line| line.parse::<Remembered>().is_ok());
     let mut verdicts = vec![(address_file::NAME.into(), passes(address_file::NAME, &is_book))];
-    verdicts
-        .extend([super::replicas::NAME, set_aside::NOTE].map(|it| (it.into(), passes(it, &second_copy::is_sealed))));
+    verdicts.push((super::replicas::NAME.into(), passes(super::replicas::NAME, &second_copy::is_sealed)));
     verdicts.extend(migrate::damaged_files(data_dir).map(|name| (name.into(), false)));
     for name in [network_file::NAME, ban_file::NAME, super::void_file::NAME] {
         let copy = format!("{name}{}", second_copy::SUFFIX);

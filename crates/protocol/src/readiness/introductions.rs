@@ -22,17 +22,25 @@ pub struct LinkedPeer {
     pub pseudonym: Option<Pseudonym>,
     /// It has said that it takes nothing more.
     pub is_full: bool,
+    /// The node is stopping, and has seen it hold all of the pool.
+    pub is_successor: bool,
     /// The node has all that it held after the last start or damage, and it doubts none of the stamps that were asked about.
     pub is_covered: bool,
 }
 
 impl Readiness {
-    pub fn linked_peers(&self, links: &Links, stamps: SliceRange) -> Vec<LinkedPeer> {
+    pub fn linked_peers(
+        &self,
+        links: &Links,
+        stamps: SliceRange,
+        is_successor: impl Fn(LinkId) -> bool,
+    ) -> Vec<LinkedPeer> {
         let peers = self.witnesses.iter().map(|(&link, it)| LinkedPeer {
             link,
             folder: it.identity.run.map(|run| run.folder),
             pseudonym: it.identity.pseudonym,
             is_full: links.get(link).is_some_and(|peer| peer.is_full()),
+            is_successor: is_successor(link),
             is_covered: it.cover.is_as_of(self.returned.0.max(it.word.readable_from))
                 && !(self.refuted_lag.is_some() || it.is_outvoted || meets(it.word.unread(), stamps)),
         });

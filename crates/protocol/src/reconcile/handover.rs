@@ -132,7 +132,7 @@ impl Handover {
 
     /// A peer has said that it is stopping. If it was confirmed before that, its own handover covers what it was handed.
     pub fn leaving(&mut self, link: LinkId) {
-        if self.has_begun() && self.peers.get(&link) != Some(&Successor::Confirmed) {
+        if self.has_begun() && !self.is_confirmed(link) {
             self.peers.insert(link, Successor::Leaving);
         }
     }
@@ -140,6 +140,10 @@ impl Handover {
     pub fn link_down(&mut self, link: LinkId) {
         self.told.remove(&link);
         self.peers.retain(|other, successor| *other != link || *successor == Successor::Confirmed);
+    }
+
+    pub fn is_confirmed(&self, link: LinkId) -> bool {
+        self.peers.get(&link) == Some(&Successor::Confirmed)
     }
 
     pub fn progress(&self, now: Instant, links: &Links) -> HandoverProgress {
@@ -163,7 +167,7 @@ impl Handover {
         let staying = || links.iter().filter(|(link, _)| self.peers.get(link) != Some(&Successor::Leaving));
         let has_outbound = staying().any(|(_, peer)| peer.is_outbound());
         let successors = staying().filter(move |(_, peer)| peer.is_outbound() || !has_outbound).map(|(link, _)| link);
-        successors.filter(|link| self.peers.get(link) != Some(&Successor::Confirmed))
+        successors.filter(|&link| !self.is_confirmed(link))
     }
 }
 

@@ -80,12 +80,11 @@ impl Pledged {
         Ok(pledged)
     }
 
-    /// All the dead letters that a folder has ever had were stamped before this slice.
-    pub(crate) fn letters_before(data_dir: &Path) -> Slice {
-        match file::read(&ReadOnly::unlocked(data_dir), false) {
-            Found::Intact(head, _) => head.filed_before,
-            Found::Damaged | Found::Nothing => Slice(0),
-        }
+    /// All the dead letters that have come of a folder were stamped before this slice. An import may have saved what has `expired`.
+    pub(crate) fn letters_before(data_dir: &Path, expired: Slice) -> Slice {
+        let Found::Intact(head, book) = file::read(&ReadOnly::unlocked(data_dir), false) else { return Slice(0) };
+        let oldest_ms = Self::of_present_pool(data_dir, &head, &book).oldest_ms();
+        head.filed_before.max(if oldest_ms.is_some_and(|it| it < expired.start_ms()) { expired } else { Slice(0) })
     }
 
     fn all_from(first: Slice) -> Self {

@@ -40,6 +40,12 @@ impl Comparison {
         }
     }
 
+    /// A handover has shown that the peer has all of the log. That ends a pass at the next review.
+    pub fn note_handover(&mut self, log_end: u64) {
+        self.ends.0 = log_end;
+        self.note_agreement(Slice(0)..self.ends.1);
+    }
+
     /// Returns whether a pass has ended. One that `is_awaited` can do so without an agreement, if the pool has nothing to compare.
     pub fn review(&mut self, store: &Store, present: (u64, u64, Option<TransactionId>), is_awaited: bool) -> bool {
         let (log_end, now_ms, newest) = present;

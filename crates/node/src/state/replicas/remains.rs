@@ -2,13 +2,14 @@
 //!
 //! No peer's word outweighs those, since they are there to be read. A thread goes through them, and waits at whatever is not back.
 
+use std::cell::Cell;
 use std::io;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
-use tidewire_store::{Export, Reader};
+use tidewire_store::{Export, Reader, Store};
 use tidewire_transaction::TransactionId;
 
 use crate::state::set_aside;
@@ -25,32 +26,37 @@ pub(super) enum Left {
 }
 
 pub(super) struct Remains {
-    left: Left,
-    news: Receiver<Left>,
+    data_dir: PathBuf,
+    /// With the latest stamp that was passed over as expired.
+    left: (Left, Option<u64>),
+    news: Receiver<(Left, Option<u64>)>,
     /// It ends when the sender is dropped.
     thread: Option<(Sender<()>, JoinHandle<()>)>,
 }
 
 struct Search {
     pool: Reader,
+    expired_ms: Cell<Option<u64>>,
     stopped: Receiver<()>,
 }
 
 impl Remains {
     pub fn look_for(data_dir: &Path, pool: Reader) -> io::Result<Self> {
-        let paths = Vec::from_iter(set_aside::other_pools(data_dir).map(|(path, _)| path));
-        let ((tell, news), (stop, stopped), data_dir) = (mpsc::channel(), mpsc::channel(), data_dir.to_owned());
-        if paths.is_empty() {
-            return Ok(Self { left: Left::Unreadable, news, thread: None });
-        }
-        let run = move || _ = Search { pool, stopped }.run(&data_dir, &paths, |left| _ = tell.send(left));
+        let ((tell, news), (stop, stopped), own) = (mpsc::channel(), mpsc::channel(), data_dir.to_owned());
+        let search = Search { pool, expired_ms: None.into(), stopped };
+        let run = move || _ = search.run(&own, |left| _ = tell.send((left, search.expired_ms.get())));
         let thread = Some((stop, thread::Builder::new().name("remains".into()).spawn(run)?));
-        Ok(Self { left: Left::Some, news, thread })
+        Ok(Self { data_dir: data_dir.into(), left: (Left::Some, None), news, thread })
     }
 
-    pub fn left(&mut self) -> Left {
-        self.left = self.news.try_iter().fold(self.left, Left::max);
-        self.left
+    /// It begins anew if a clock that was ahead has been put right.
+    pub fn left(&mut self, store: &Store) -> Left {
+        self.left = self.news.try_iter().last().unwrap_or(self.left);
+        if self.left.1.is_none_or(|created_ms| store.reader().has_expired(created_ms)) {
+            return self.left.0;
+        }
+        let _ = Self::look_for(&self.data_dir, store.reader()).map(|anew| *self = anew);
+        Left::Some
     }
 }
 
@@ -65,10 +71,15 @@ impl Drop for Remains {
 }
 
 impl Search {
-    fn run(&self, data_dir: &Path, paths: &[PathBuf], tell: impl Fn(Left)) -> ControlFlow<()> {
-        let mut are_sound = true;
-        for path in paths {
+    fn run(&self, data_dir: &Path, tell: impl Fn(Left)) -> ControlFlow<()> {
+        let paths = Vec::from_iter(set_aside::other_pools(data_dir).map(|(path, _)| path));
+        let mut are_sound = !paths.is_empty();
+        for path in &paths {
             are_sound &= self.await_all_of(path)?;
+        }
+        // One that has gone may only have been renamed.
+        if !paths.iter().all(|it| it.exists()) {
+            return self.run(data_dir, tell);
         }
         tell(Left::Unreadable);
         if are_sound {
@@ -87,14 +98,16 @@ impl Search {
             if ids.len() < BATCH { ControlFlow::Continue(()) } else { self.await_each(path, &mut ids) }
         });
         self.await_each(path, &mut ids)?;
-        ControlFlow::Continue(flaws.is_empty() && last_unnamed.is_none() && path.exists())
+        ControlFlow::Continue(flaws.is_empty() && last_unnamed.is_none())
     }
 
     /// Or until the operator has removed their pool.
     fn await_each(&self, path: &Path, ids: &mut Vec<TransactionId>) -> ControlFlow<()> {
         self.wait(|| {
             let is_there = path.try_exists().unwrap_or(true);
-            ids.retain(|id| is_there && !self.pool.has_expired(id.created_ms) && !self.pool.is_void(id));
+            let expired = ids.extract_if(.., |id| self.pool.has_expired(id.created_ms)).map(|id| id.created_ms);
+            self.expired_ms.set(expired.chain(self.expired_ms.get()).max());
+            ids.retain(|id| is_there && !self.pool.is_void(id));
             let mut served = self.pool.serves(ids).into_iter();
             ids.retain(|_| served.next() != Some(Ok(true)));
             !ids.is_empty()

@@ -27,8 +27,14 @@ impl Run {
         let Config { max_pool_size: max_size, relay, .. } = Config::local(folder.path());
         let limits = tidewire_store::Config { max_size, lifetime: relay.lifetime };
         let store = Store::open(&folder.path().join(POOL_FOLDER), limits, NOW_MS).unwrap();
-        let replicas =
+        let mut replicas =
             Replicas::open(folder.path(), &store, (&Record::default(), last), (&relay.lifetime, NOW_MS)).unwrap();
+        // Its thread says at once that a pool which has vanished has left nothing to read.
+        while folder.path().join(set_aside::MARK).exists()
+            && replicas.remains.as_mut().is_some_and(|it| it.left(&store) == Left::Some)
+        {
+            std::thread::yield_now();
+        }
         Self { replicas, log_end: store.reader().end().position() + 1, store, folder }
     }
 
@@ -70,7 +76,7 @@ impl Run {
 
 fn peer(name: u64) -> LinkedPeer {
     let (link, folder) = (LinkId(name), Some(name));
-    LinkedPeer { link, folder, pseudonym: None, is_full: false, is_covered: true }
+    LinkedPeer { link, folder, pseudonym: None, is_full: false, is_successor: false, is_covered: true }
 }
 
 fn move_aside(folder: &Path) {
@@ -144,7 +150,7 @@ fn no_peer_vouches_for_what_remains_in_a_pool_that_is_aside_and_none_has_to_once
     std::thread::sleep(Duration::from_millis(200));
     assert!(is_doubted(&mut run, &[OLD]));
     run.admit(0..1);
-    let has_ended = |_| (std::thread::sleep(Duration::from_millis(10)), !is_doubted(&mut run, &[])).1;
+    let has_ended = |_| (std::thread::sleep(Duration::from_millis(10)), !is_doubted(&mut run, &[OTHER])).1;
     assert!((0..6000).any(has_ended));
 }
 
