@@ -8,6 +8,7 @@ const CALM: Signs = Signs {
     is_late: false,
     was_starved: false,
     lateness: 0.0,
+    age: Duration::ZERO,
     unreceipted: 0,
     receipt_rate: 0.0,
 };
@@ -199,4 +200,23 @@ fn samples_cost_only_so_many_lookups() {
         });
     }
     assert_eq!(lookups, LOOKUPS_MAX);
+}
+
+/// T1021. Its peers do not lag, and its flood does not rise.
+#[test]
+fn a_listener_reports_a_surge_of_first_hops_within_a_second_if_it_is_short_of_time_and_arrivals_grow_older() {
+    let reported_ms = |(rise, lateness, age_ms): (usize, f64, u64)| {
+        let mut node = Node::new(32, 2000);
+        let mut run = |ticks, first_hops, signs| {
+            for _ in 0..ticks {
+                node.admission.note_first_hop(node.bench.now(), first_hops * 1000);
+                node.refused_in(1, 2000, signs);
+            }
+        };
+        run(400, 8, CALM);
+        run(20, 8 * rise, Signs { lateness, age: ms(age_ms), ..CALM });
+        node.admission.report.delay_ms
+    };
+    assert!(reported_ms((10, 0.2, 400)) > 4000);
+    assert_eq!([(1, 0.5, 3000), (10, 0.1, 400), (10, 0.2, 0)].map(reported_ms), [0; 3]);
 }

@@ -14,6 +14,8 @@ const RISING_FROM: f64 = 1.3;
 const RISE_EXPONENT: f64 = 1.5;
 /// Clients have surged if they submit so many times their usual rate, and so much more.
 const SURGE_FROM: (f64, f64) = (1.5, 8000.0);
+/// Fewer first hops than this say little of the network.
+const FIRST_HOPS_MIN: f64 = 2000.0;
 /// What is usual goes by so many seconds without a limit. The newest are left out, since a surge may have begun in them.
 const USUAL_SECONDS: usize = 15;
 const SUSPECT_SECONDS: usize = 5;
@@ -22,6 +24,7 @@ const NEW_SECONDS: usize = SUSPECT_SECONDS + 3;
 pub(super) struct Traffic {
     flood: Rate,
     mean: Rate,
+    first_hops: Rate,
     /// The bytes since the last tick.
     fresh: usize,
     /// The bytes since this time, and the rates of the seconds before it, the newest first.
@@ -30,17 +33,21 @@ pub(super) struct Traffic {
     pub usual: Shares,
 }
 
-/// Of all that is admitted, and of what the node's own clients submit.
+/// Of all that is admitted, of what the node's own clients submit, and of what other nodes' do that comes here first.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Shares {
     pub all: f64,
     pub own: f64,
+    pub first_hops: f64,
+    /// That of the flood's arrivals, in seconds.
+    pub age: f64,
 }
 
 impl Default for Traffic {
     fn default() -> Self {
         let (fresh, counted, seconds, usual) = Default::default();
-        Self { flood: Rate::new(FLOOD_MEMORY), mean: Rate::new(MEAN_MEMORY), fresh, counted, seconds, usual }
+        let [flood, first_hops, mean] = [FLOOD_MEMORY, FLOOD_MEMORY, MEAN_MEMORY].map(Rate::new);
+        Self { flood, mean, first_hops, fresh, counted, seconds, usual }
     }
 }
 
@@ -51,14 +58,27 @@ impl Traffic {
         self.counted.1.own += if is_own { f64::from(size) } else { 0.0 };
     }
 
-    pub fn tick(&mut self, now: Instant, is_limited: bool) {
+    pub fn note_first_hop(&mut self, now: Instant, size: usize) {
+        self.first_hops.add(now, size);
+        self.counted.1.first_hops += size as f64;
+    }
+
+    /// What enters the whole network, if the node has its usual share of that, and at least that of one among so many.
+    pub fn offered(&self, now: Instant, listeners: f64) -> f64 {
+        let usual = self.usual.first_hops.max(self.usual.all / listeners) + FIRST_HOPS_MIN;
+        self.usual.all * self.first_hops.per_second(now) / usual
+    }
+
+    pub fn tick(&mut self, now: Instant, is_limited: bool, age: Duration) {
         self.flood.add(now, self.fresh);
         self.mean.add(now, std::mem::take(&mut self.fresh));
         let length = (now - self.counted.0).as_secs_f64();
         if length >= 1.0 {
-            let (_, Shares { all, own }) = std::mem::replace(&mut self.counted, (now, Shares::default()));
+            let (_, Shares { all, own, first_hops, .. }) =
+                std::mem::replace(&mut self.counted, (now, Shares::default()));
             if !is_limited {
-                self.seconds.push_front(Shares { all: all / length, own: own / length });
+                let [all, own, first_hops] = [all, own, first_hops].map(|it| it / length);
+                self.seconds.push_front(Shares { all, own, first_hops, age: age.as_secs_f64() });
                 self.seconds.truncate(USUAL_SECONDS);
                 while self.seconds.pop_back_if(|oldest| oldest.all == 0.0).is_some() {}
                 self.usual = self.estimate_usual();
@@ -107,7 +127,7 @@ impl Traffic {
             rates.sort_unstable_by(f64::total_cmp);
             rates.get(rates.len() / 2).map_or(0.0, |median| median.max(rates.iter().sum::<f64>() / rates.len() as f64))
         };
-        Shares { all: of(|it| it.all), own: of(|it| it.own) }
+        Shares { all: of(|it| it.all), own: of(|it| it.own), first_hops: of(|it| it.first_hops), age: of(|it| it.age) }
     }
 
     fn rise(&self, now: Instant) -> f64 {

@@ -106,16 +106,21 @@ impl MarkMeter {
 
     /// Moves the mark by the ages. Returns how many have arrived in a second.
     fn measure(&mut self, elapsed: Duration) -> f32 {
-        let (all, mut older) = (self.ages.iter().sum::<f32>(), 0.0);
-        let most = self.ages.iter().rposition(|it| (older += it, older > STRAGGLERS.max(all / STRAGGLERS)).1);
+        let all = self.ages.iter().sum::<f32>();
         // The last of a slice take about twice as long as most do.
-        let wanted = (2 * STEP * most.unwrap_or(0) as u32).saturating_sub(FLOOD_TIME);
+        let wanted = (2 * self.age_of_oldest(1.0 / STRAGGLERS)).saturating_sub(FLOOD_TIME);
         // It moves on at twice the clock's pace at most, so that a lull is not taken for the end.
         let held = (self.measured + elapsed.saturating_sub(TICK_GAP_MAX)).saturating_sub(elapsed.min(TICK_GAP_MAX));
         self.measured = held.max(wanted).min(LAG_MAX);
         let kept = MEMORY.div_duration_f32(MEMORY + elapsed);
         self.ages.iter_mut().for_each(|it| *it = if *it < f32::EPSILON { 0.0 } else { *it * kept });
         all / (MEMORY + elapsed).as_secs_f32()
+    }
+
+    /// The age that this share of the flood's last arrivals has reached.
+    pub fn age_of_oldest(&self, share: f32) -> Duration {
+        let (least, mut older) = (STRAGGLERS.max(share * self.ages.iter().sum::<f32>()), 0.0);
+        STEP * self.ages.iter().rposition(|it| (older += it, older > least).1).unwrap_or(0) as u32
     }
 
     pub fn mark(&self) -> Mark {
