@@ -1389,5 +1389,5 @@ A second reader found those as strict, with one loss. Each story under T600 stop
 | `only_one_stream_stalls` | Its proxy knew a stream only at a connection's start, and so missed TypeScript's, which Node.js opens on a used one. It now stalls those too | Stricter |
 | `a_partition_behind_a_load_balancer_heals_although_each_side_has_filled_its_links` | Its set-up required all links to be filled after ten minutes, which is the balancer's luck, and failed once other random draws were made. The cut now goes on until they are, for an hour at most. The limit on the heal is the same | Weaker in its set-up. The earlier deadline is the expected failure of T1868 |
 | `processors_that_carry_a_surge_should_get_over_a_shortage`, again | It had passed only by its seed: the same build failed on two of four ([T160](bugs/open/T160-surge-short-of-processor-time.md)). Seed 1 now fails too. It has three seeds, and is expected to fail as in 0.3.0 | Weaker |
-| `a_stop_asks_about_a_late_receipt_too_and_waits_a_while_for_the_pledge_to_empty` | It requires the longer wait of W1865 while a question is open | As strict, but it no longer checks the wait of 1 s without a question |
+| `a_stop_asks_about_a_late_receipt_too_and_waits_a_while_for_the_pledge_to_empty` | It requires the longer wait of W1865 while a question is open | It no longer checked the wait of 1 s without a question. That is back |
 | Three tests of `state/replicas` that moved a pool aside | They had the doubt end though 100 payments of that pool were not back, which is W2027. Their pools now vanish, and a new test has one aside | Not yet |

@@ -262,8 +262,10 @@ mod tests {
     async fn a_stop_asks_about_a_late_receipt_too_and_waits_a_while_for_the_pledge_to_empty() {
         let mut witnesses = Witnesses { last_call: Some((tokio::time::Instant::now(), false)), ..Witnesses::default() };
         assert!(witnesses.has_last_answers(false) && !witnesses.has_last_answers(true));
+        let unasked = Witnesses { last_call: witnesses.last_call, ..Witnesses::default() };
         assert_eq!(with_a_receipt(&mut witnesses), [(LINK, Custody::Ask(1))]);
         tokio::time::advance(ANSWERS_WAIT).await;
+        assert!(unasked.has_last_answers(true));
         assert!(witnesses.has_last_answers(false) && !witnesses.has_last_answers(true));
         tokio::time::advance(OPEN_QUESTION_WAIT - ANSWERS_WAIT).await;
         assert!(witnesses.has_last_answers(true));
