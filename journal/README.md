@@ -233,6 +233,7 @@ These pages describe designs that are gone in whole or in part, or that never we
 | Code that is gone | Its lesson |
 |---|---|
 | [resting](decisions/resting.md) | A slow node stops being needed: it answers `busy`, and proves that its peers hold all that it does |
+| [inrush](decisions/inrush.md) | A listener tells a surge by its first hops, before any peer lags |
 | [slow-nodes](decisions/slow-nodes.md) | What a node learns of its own slowness from peers, they can fake |
 | [hostile-peers](decisions/hostile-peers.md) | Write the attackers first. A score needs a rule for each way of gaming it |
 | [censorship](decisions/censorship.md) | No wait may be one that an attacker can renew |

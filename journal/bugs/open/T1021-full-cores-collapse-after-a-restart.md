@@ -1,8 +1,9 @@
 # T1021: on cores that are already full, a restart of a tenth can collapse a network that 0.2.1 carries
 
 - **Kind:** Late payments
-- **Summary:** With 32 links and no processor time to spare, a restart, a pause or a surge can still collapse a network. After a restart of a tenth that happened in two runs of three on one machine, where 0.2.1 got by, and in none of 15 on another.
-- **State.** Open, and not traced. It is [T180's collapse](T180-starved-machines-stop-answers.md#the-collapse-at-32-links), which [the mark](../../decisions/the-mark.md) had seemed to end.
+- **Summary:** With 32 links and no processor time to spare, what is accepted in a tenfold surge can take up to 19 s at p99. If the processors then slow down too, the network can still collapse.
+- **State.** Open, and much rarer since [the inrush](../../decisions/inrush.md) and [the cheaper saves and ticks](../../decisions/common-restart.md). What follows is from before those.
+- **Test.** The case `crowded_network_is_late_after_a_surge` is expected to fail on some machines and seeds.
 - **How it shows.** Five networks ran side by side on 30 of a quiet machine's 32 hardware threads. So each thread had a busy sibling, and carried less than in earlier runs. The builds have thin LTO, and took turns. The seeds are 7401 to 7403.
 
       taskset -c 0-5 tidewire-lab testnet scenarios/peak.toml --nodes 100 --rate 2000 --duration 30s --set 'drain="15s"' --seed N

@@ -11,7 +11,7 @@
 //! 4. A light flood is cheap to compare, so it is never late. Nor is one on few links, unless it is heavy or time is short.
 //!    But a starved node that has yet to open its slots has no flood to go by, and says so at once.
 //!
-//! Whoever can make up a heavy flood, or starve the node, delays the repair of a miss by [`LAG_MAX`], or [`STARVED_LAG_MAX`].
+//! Whoever can make up a heavy flood, or starve the node, delays the repair of a miss by [`LAG_MAX`].
 
 use std::time::Duration;
 use tidewire_transaction::Slice;
@@ -26,11 +26,9 @@ use crate::wire::Mark;
 pub(crate) const FEW_OUTBOUND: usize = 16;
 /// Peers have forgotten the short IDs of anything later.
 const LAG_MAX: Duration = SEEN_FOR.saturating_sub(FLOOD_TIME);
-/// A starved node goes on to all that a [`Mark`] can tell. Comparing what the flood is still bringing would halve what it admits.
-const STARVED_LAG_MAX: Duration = Duration::from_millis(252 * Slice::MS);
 /// In slices. Peers are told of no smaller change.
 const LAG_STEP: u64 = 4;
-/// Ages are counted in so many steps of this length. No flood explains a greater one, until the mark is beyond [`LAG_MAX`].
+/// Ages are counted in so many steps of this length. No flood explains a greater one.
 const STEP: Duration = Duration::from_millis(128);
 const STEPS: usize = 96;
 /// The counts fall to 1/e in this time.
@@ -72,8 +70,7 @@ impl MarkMeter {
     /// The flood has brought something so long after its stamp.
     pub fn arrived(&mut self, age: Duration) {
         let step = (age.as_millis() / STEP.as_millis()) as usize;
-        let is_explained = step < STEPS || self.measured > LAG_MAX && age < 2 * STARVED_LAG_MAX;
-        self.ages[if is_explained { step.min(STEPS - 1) } else { 0 }] += 1.0;
+        self.ages[if step < STEPS { step } else { 0 }] += 1.0;
     }
 
     /// The rate in the `conditions` is that of the flood alone.
@@ -114,8 +111,7 @@ impl MarkMeter {
         let wanted = (2 * self.age_of_oldest(1.0 / STRAGGLERS)).saturating_sub(FLOOD_TIME);
         // It moves on at twice the clock's pace at most, so that a lull is not taken for the end.
         let held = (self.measured + elapsed.saturating_sub(TICK_GAP_MAX)).saturating_sub(elapsed.min(TICK_GAP_MAX));
-        let most = if self.is_starved() { STARVED_LAG_MAX } else { LAG_MAX.max(held.min(self.measured)) };
-        self.measured = held.max(wanted).min(most);
+        self.measured = held.max(wanted).min(LAG_MAX);
         let kept = MEMORY.div_duration_f32(MEMORY + elapsed);
         self.ages.iter_mut().for_each(|it| *it = if *it < f32::EPSILON { 0.0 } else { *it * kept });
         all / (MEMORY + elapsed).as_secs_f32()
@@ -134,7 +130,7 @@ impl MarkMeter {
     /// The node's own mark and a peer's, each if it counts on their link: how much later than usual a slice is compared.
     pub fn lags(&self, theirs: Mark) -> [Option<Duration>; 2] {
         let are_both_late = self.is_borne_out && theirs.is_late();
-        let lag = |it: Mark| Duration::from_millis(u64::from(it.lag) * Slice::MS).min(STARVED_LAG_MAX);
+        let lag = |it: Mark| Duration::from_millis(u64::from(it.lag) * Slice::MS).min(LAG_MAX);
         [self.mark, theirs].map(|it| (it.is_firm || are_both_late).then(|| lag(it)))
     }
 
@@ -212,6 +208,6 @@ mod tests {
     #[test]
     fn a_peer_can_hold_up_only_its_own_link_and_only_for_so_long() {
         let meter = meter(&mut Bench::new(4), 20, Conditions { rate: 2000.0, ..Conditions::default() });
-        assert_eq!(meter.lags(Mark { lag: u8::MAX, is_firm: true, ..WEAK }), [None, Some(STARVED_LAG_MAX)]);
+        assert_eq!(meter.lags(Mark { lag: u8::MAX, is_firm: true, ..WEAK }), [None, Some(LAG_MAX)]);
     }
 }
