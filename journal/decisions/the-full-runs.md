@@ -129,3 +129,11 @@ And the limit of 6 B cannot be met at the rate that fits, since a link costs byt
 | Do 10,000 nodes heal a cut of 90 s? | **No,** already on one machine | 256 nodes on 16 machines, in 26 s |
 | Do 20,000 keep the promises through kills and a loss of power? | **No** | None with that loss of power. 640 nodes at 2,000 tx/s missed only on reads and bytes. [A thousand](a-thousand-on-one-machine.md) at 300 tx/s passed with kills alone, on an earlier build |
 | Do 500 carry the surge? | **No** | 32 nodes on 16 machines, in 3.3 s |
+
+## The next questions, written before any machine was started
+
+Slow nodes now [rest](resting.md), a common start ends, and a crowded network comes back from [a common restart](common-restart.md) and [a surge](inrush.md). All that has been seen on one machine alone, which has no tunnels and loses no power.
+Sixteen machines are the smallest fleet on which the earlier runs failed, so they are to answer these:
+
+1. Do 1,280 nodes that start in common, without `--grown`, answer reads?
+2. Does a machine that loses power catch up, and do the others go on answering meanwhile?
