@@ -26,7 +26,7 @@ LAYER = {module: number for number, modules in enumerate(LAYERS) for module in m
 BUDGETS = {
     "readiness": 4638,
     "flood": 5159,
-    "links": 3977,
+    "links": 3982,
     "holdings": 3090,
     "pull": 2401,
     "wire": 2547,

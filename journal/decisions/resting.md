@@ -29,13 +29,15 @@ Sixty real nodes on six shared cores at 2,000 tx/s, of which three listeners and
 | And it puts its backlog first, as after a start | 99.6% | 0% | The question waited up to 12 s behind the node's unread messages. By then the range was too narrow |
 | One statement for all peers, unasked | | 0% | 32 to 64 of its own payments were stuck there for 30 s |
 | And it pushes those beyond its credit | | 0, 52, 0% | See the wrong guesses |
-| As it is | | 98.8% | |
+| And more groups, and a rest that lasts | 100%, with 50 nodes and round trips of 25 to 135 ms | 98.8, 96.8% | |
+| The same with 100 nodes at 1,000 tx/s, of which eight are slow | 64, 96.7, 0% | | On those cores the healthy listeners were short of time too. So a fifth of the diallers found too few prompt peers to leave, and rests ended too soon |
+| As it is: a peer that is short of time but keeps up counts as prompt | 98.8%, with those 100 | | |
 
 ## The trial's two short digests
 
 At a quarter, 2 of the trial's 483 digests left out an accepted payment. Its logs are gone, but its conditions show the cause. A starved node reads receipts late, takes its uplink for backed up, and announces in place of pushing.
 It then reads the request after the announcement's 6 s. So the payment stayed on that node alone, for 30 s here. The trial's node had closed most links and went on accepting, so a digest at a node that was *not* its peer left the payment out. The promises allow that, and a user would not.
-Now the node accepts nothing while it is slow, and no peer leaves before it has those payments. In ten runs, none of 3,400 digests left one out.
+Now the node accepts nothing while it is slow, and no peer leaves before it has those payments. In 17 runs of these designs, none of about 8,000 digests left one out.
 
 ## Wrong guesses
 
@@ -51,10 +53,12 @@ Now the node accepts nothing while it is slow, and no peer leaves before it has 
 
 - A slow node's clients get `busy` until it has had time to spare for 3 s, or has kept up for 15 s without any. Before, a dialler at half its time still served them. Each relapse within a minute doubles those times.
 - Each peer reads the statement in 2 to 3 ms at 2,000 tx/s, and gets about 6 kB.
-- About 480 lines.
+- About 530 lines.
 
 ## What is left
 
 - **The first 5 to 10 s.** The node has to be short of time for 1.5 s and a second late, and then its statement has to get out.
+- A link that ends amid all this can still leave [a gap though nothing is lost](../bugs/open/T600-gap-though-nothing-is-lost.md). In one run, one at a healthy listener outlasted the 30 s in which the slow nodes are to be whole.
+- No rest begins while a third of the node's peers are short of time themselves, or for two minutes of a heal or 15 s of a start.
 - A node in a light flood never rests, since no mark then says whether its peers are late too. Nor does one with under three outbound peers of this release.
 - Among stamps from wrong clocks, the sides differ until the range takes in all of those. That takes five questions, and fails beyond 262,000 transactions.

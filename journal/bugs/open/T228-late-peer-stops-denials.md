@@ -6,7 +6,7 @@
 - **Found by:** Two stories that had passed before that rule.
 - **How it showed:** A peer kept its link alive and answered no question. The node refused for as long as it was asked, where it had done so for 30 s. A round trip of over 2.5 s has the same effect. An operator can ban that peer.
 - **Cause:** A linked peer is no longer excused, since that [denied accepted payments](../closed/W280-counting-holders-excuses-a-peer.md).
-- **Fix:** None.
+- **Fix:** None for a liar or a distant peer. One that is late for want of processor time now [rests](../../decisions/resting.md), and asks to be left.
 - **Test:** `an_outbound_peer_that_will_not_say_stops_denials_for_half_a_minute`, and the same for digests. Both are expected to fail.
 - **Failed attempts:** `ad4c8d58` closed the link after 30 s, unless the peer was pinned, delivered or had shown more (`denial/lateness.rs`). Both stories passed.
   It was removed, since it breaks the promise that a slow peer is not cut off. A liar could also have kept its link by saying `Unable`.

@@ -18,11 +18,13 @@ use crate::{Instant, LinkId, Message, Pool, Salt, SliceRange};
 
 /// In slices, to each side of those that were the flood's while the peer was late.
 const REACH: u64 = 64;
-/// What the node lacks is mostly in flight. So a statement is read again, after pauses that grow by so much each time.
-const PAUSE: Duration = Duration::from_millis(250);
+/// What the node lacks is mostly in flight. So a statement is read again after this pause, which grows once that is no longer fresh.
+/// The later a reading succeeds, the likelier the peer is to have shown more since.
+const PAUSE: Duration = Duration::from_millis(200);
+const FRESH_FOR: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(5);
-/// Every so many turns, the peer is asked for another.
-const TURNS_PER_QUESTION: u32 = 4;
+/// Every so many of those later turns, the peer is asked for another.
+const TURNS_PER_QUESTION: u32 = 2;
 /// After a reading, no peer's follows for so long for each transaction. So they take a tenth of a core at most.
 const REST_FOR_EACH: Duration = Duration::from_micros(2);
 /// Over a minute of the peak.
@@ -67,9 +69,10 @@ impl Releases {
         let due = due.filter_map(|(&link, it)| Some((link, links.get(link).filter(|it| it.is_resting)?, it)));
         let (link, peer, it) =
             due.filter(|it| links.can_spare(it.0)).min_by_key(|(_, peer, it)| (!peer.is_outbound(), it.due_at))?;
-        it.turns += 1;
-        it.due_at = now + PAUSE_MAX.min(PAUSE * it.turns);
-        let (mut release, is_time_to_ask) = (None, it.turns % TURNS_PER_QUESTION == 0);
+        let is_fresh = it.statement.as_ref().is_some_and(|(_, came_at)| now - *came_at < FRESH_FOR);
+        it.turns += u32::from(!is_fresh);
+        it.due_at = now + if is_fresh { PAUSE } else { PAUSE_MAX.min(2 * PAUSE * it.turns) };
+        let (mut release, is_time_to_ask) = (None, !is_fresh && it.turns % TURNS_PER_QUESTION == 0);
         if let Some((statement, came_at)) = &it.statement {
             let (compared, range) = (first_compared(context, holdings, peer), statement.query.range);
             let (count, do_sides_agree) = (holdings.count(range), do_sides_agree(holdings, statement, compared));

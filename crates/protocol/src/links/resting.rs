@@ -9,7 +9,7 @@
 //! The node itself closes no link, and turns away only diallers that do not insist. So starving it changes none of the peers that it
 //! has chosen, and cuts off nobody. Peers can stage lateness, but not the node's own missed deadlines.
 //!
-//! **Nobody begins to rest while a third of its outbound peers say that they are late too.** Its load would only move to others that have no time for it.
+//! **Nobody begins to rest while a third of its outbound peers say that they are late or short of time too.** Its load would only move to others that have no time for it.
 //! Nor does a node that a heal has made late. That ends by itself, and its clients are owed service meanwhile.
 
 use std::time::Duration;
@@ -25,8 +25,8 @@ pub(super) const PROMPT_MIN: usize = 3;
 const QUEUE_MAX: Duration = Duration::from_millis(700);
 /// It rests once it has been short of time for so long, and is late. One pause does not do that.
 const SHORT_FOR: Duration = Duration::from_millis(1500);
-/// It stops once half of its outbound peers have been late too for so long. One hiccup keeps a mark firm for 4 s.
-const COMMON_FOR: Duration = Duration::from_secs(5);
+/// It stops once half of its outbound peers have been late too for so long. A peer's mark may be 6 s old.
+const COMMON_FOR: Duration = Duration::from_secs(10);
 /// A heal that came before the lateness explains it, until so long after its last sign, and for so long in all.
 const AFTERMATH: Duration = Duration::from_secs(10);
 const HEAL_MAX: Duration = Duration::from_secs(120);
@@ -82,9 +82,14 @@ impl Rest {
 }
 
 impl Peer {
-    /// Whether it is neither late nor at rest, by its own word.
+    /// Whether it is neither late nor at rest, by its own word. It may be short of time, as all are on a crowded machine.
     pub fn is_prompt(&self) -> bool {
-        !self.mark.is_late() && !self.is_resting
+        self.mark.lag == 0 && !self.is_resting
+    }
+
+    /// Nor is it that. In a surge, that shows seconds before any lateness.
+    fn has_time(&self) -> bool {
+        self.is_prompt() && !self.mark.is_firm
     }
 }
 
@@ -105,15 +110,15 @@ impl Links {
         let (all, spare_at) = (self.outbound_count(), self.rest.spare_at);
         let count = |test: &dyn Fn(&Peer) -> bool| self.outbound().filter(|(_, peer)| test(peer)).count();
         let is_late = symptoms.is_flood_late || 2 * count(&|it| it.round_trip().queue() >= QUEUE_MAX) >= all;
-        let prompt = count(&Peer::is_prompt);
+        let (prompt, with_time) = (count(&Peer::is_prompt), count(&Peer::has_time));
         // A mark comes with an echo, so an older one may not show what has happened since.
         let is_fresh = |it: &Peer| it.answered_at - it.echo_took > spare_at;
-        let witnesses = count(&|it| is_fresh(it) && it.is_prompt() && it.features.has(Features::RESTS));
+        let witnesses = count(&|it| is_fresh(it) && it.has_time() && it.features.has(Features::RESTS));
         let is_witnessed = witnesses >= PROMPT_MIN && 3 * witnesses >= 2 * count(&is_fresh);
         let it = &mut self.rest;
         it.alone_at = if 2 * prompt > all { now } else { it.alone_at };
         let is_explained = it.heal.is_some_and(|(first_at, _)| now - first_at < HEAL_MAX);
-        let may_begin = 3 * prompt >= 2 * all && !is_explained && !symptoms.must_be_heard;
+        let may_begin = 3 * with_time >= 2 * all && !is_explained && !symptoms.must_be_heard;
         let must_end = now - it.alone_at >= COMMON_FOR || symptoms.must_be_heard;
         (it.prompt_at, it.late_at) = if is_late { (it.prompt_at, Some(now)) } else { (now, it.late_at) };
         it.unsure_at = if is_late || !symptoms.has_caught_up { now } else { it.unsure_at };

@@ -61,7 +61,7 @@ fn others_answer_beside_slow_nodes(lag_ms: u64, configure: impl Fn(&mut Config))
     network.offer(slow[2], 400, seconds(1));
     slow.iter().for_each(|&node| slow_down(&mut network, node, lag_ms));
     let accepted = pay(&mut network, seconds(12));
-    assert_eq!(refusals(&mut network, &healthy, seconds(15)), 0);
+    assert_eq!(refusals(&mut network, &healthy, seconds(15)), 0, "some are refused");
     for &node in &healthy {
         assert!(network.holds_all(node, &accepted[accepted.len() - 4000..]) && network.gaps(node).is_empty());
         assert!(slow.iter().all(|&it| has_dialled(&network, it, node)), "a slow node has lost a peer of its choice");
@@ -87,6 +87,13 @@ fn and_beside_nodes_that_could_answer_no_question_in_time() {
 #[test]
 fn and_while_payments_expire() {
     others_answer_beside_slow_nodes(3000, |it| (it.lifetime.ttl_ms, it.lifetime.max_clock_error_ms) = (24_000, 6000));
+}
+
+/// A known issue: `journal/bugs/open/T180-starved-machines-stop-answers.md`.
+#[test]
+#[should_panic(expected = "are refused")]
+fn they_should_beside_those_of_an_earlier_release_too() {
+    others_answer_beside_slow_nodes(3000, |it| it.features = Features::ALL.without(Features::RESTS));
 }
 
 /// None of its bodies get out, so its statement never does.
