@@ -32,6 +32,7 @@ Sixty real nodes on six shared cores at 2,000 tx/s, of which three listeners and
 | And more groups, and a rest that lasts | 100%, with 50 nodes and round trips of 25 to 135 ms | 98.8, 96.8% | |
 | The same with 100 nodes at 1,000 tx/s, of which eight are slow | 64, 96.7, 0% | | On those cores the healthy listeners were short of time too. So a fifth of the diallers found too few prompt peers to leave, and rests ended too soon |
 | As it is: a peer that is short of time but keeps up counts as prompt | 98.8%, with those 100 | | |
+| The same at 2,000 tx/s, which is the case itself, on six cores for its eight | 100% | No result | At half, digests were 94.4%, so **the case failed.** At a quarter, the run had not ended after 110 s, where 80 are usual. Neither was traced |
 
 ## The trial's two short digests
 
