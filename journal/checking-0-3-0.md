@@ -42,7 +42,7 @@ The manual's page was compared word by word with that of 0.2.1, and so were the 
 | Promise | Change | By an amendment? |
 |---|---|---|
 | What a departed peer has shown stays unproven until the node holds all that the peer did | Its words had gained a condition, and are back. But it has gained a dagger: a differing hash alone leaves nothing. Seven of 2,000 simulated worlds that 0.2.1 got right now deny a lost payment ([W601](bugs/closed/W601-holder-dies-before-it-has-told.md)) | **No** |
-| Digests stop waiting for a named ID 30 s after its peer has caught up without it | The words are the same, with no dagger. It fails after a restart, as it did in 0.2.1 ([T1062](bugs/open/T1062-name-of-a-lost-payment-outlasts-a-restart.md)) | |
+| Digests stop waiting for a named ID 30 s after its peer has caught up without it | The words are the same, with no dagger. It fails after a restart, as it did in 0.2.1 ([T1062](bugs/closed/T1062-name-of-a-lost-payment-outlasts-a-restart.md)) | |
 | 256 MB, and 22 kB for each waiting client | The words are the same. It is now missed by up to 2% ([T1063](bugs/closed/T1063-waiting-batches-take-more-memory.md)) | **No** |
 | A node with a thin uplink keeps delivery within 10 s | The same words and dagger, but T1020 is new | **No** |
 | Faults cost only time | The same words and dagger. It is kept more often after a death, but T648 and T1064 are new | **No** |

@@ -1,7 +1,7 @@
 """T296: a node that has caught up becomes ready, and gives 404s.
 
 A node has 24 outbound links, each of 30 to 230 ms one way, and 400 payments a second. It is paused for 15 s, and holds all that it
-missed seconds later. It then stays unready for many times as long.
+missed seconds later. It then stayed unready for many times as long.
 
 Control: the lines take a steady 130 ms.
 """

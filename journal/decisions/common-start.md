@@ -28,7 +28,7 @@ The trial listed three holes, by reading.
 
 ## A starved node
 
-Its lease lapses at every tick, and each lapse threw away its covers. Three designs were built. The times are for 60 simulated listeners at 20 tx/s, and the denials are of the search below, in an earlier form for the first two.
+Its lease lapses at every tick, and each lapse threw away its covers. Three designs were built, of which only the last was committed. The times are for 60 simulated listeners at 20 tx/s, and the denials are of the search below, in an earlier form for the first two.
 
 | Design | Lag of 3 s | With restarts | 6 s | 9 s | Worlds that deny |
 |---|---|---|---|---|---|
@@ -50,7 +50,8 @@ Two more rules were needed for it. From a lag of 6 s, those who dial the node gi
 `stories/common_starts.rs` draws a ring of four to seven nodes with chords, empty or with a common history, and one holder that lets go after a while. A second holder never delivers, or does not split, or refuses to compare.
 It is there from the start, or comes as late as the very second in which the first lets go, perhaps behind a new node. Nodes restart every 2 to 7 s in three worlds of five, and in half of them one is starved.
 
-Of 400 worlds, none denies unless the peers of a starved node restart. Those are [the cost](#what-it-costs).
+Of the 400 worlds on which the design was worked out, none denies unless the peers of a starved node restart. Those are [the cost](#what-it-costs), and are left out unless `PARTING=1` is set.
+Of 500 fresh seeds, from 1000, about 350 are played then, and two deny. In 1287 the old rule does too, after 2 s. In 1142 the holder's link comes a second *after* the first has let go, which is the hole that is left.
 
 ## What it costs
 

@@ -20,4 +20,5 @@
   Most are for a restarted peer whose debtors have yet to link again. A sixth are for a link that ended during the comparison, which is not begun anew.
   On real nodes most refusals beside restarts were [T278](../closed/T278-stop-under-load-leaves-debts.md). Two runs without a lasting debt now refuse 5.1 and 7.3% of digests, where two refused 13.5 and 16%.
   In one run each since then, `doubt` and `netgroups` passed, and `nicked` failed as before.
+- **Measured again:** In the story of ordinary life, seed 2 refuses 1.9% of 404s and 9.9% of digests. The trials were not run again.
 - **Test:** `they_should_refuse_one_in_twenty_at_most_even_beside_deaths` is expected to fail. CI does not run the trials.

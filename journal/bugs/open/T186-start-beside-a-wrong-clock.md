@@ -27,4 +27,5 @@ The holder of the failed attempt is not among the others' peers, so they go on w
 ## After a restart
 
 Testing of that fix found another form, which `58c51d32` has too. In a mesh of four under load, one restart of any node ends the others' 404s and digests. The case `restart_beside_a_clock_a_lifetime_behind_ends_denials` is expected to fail.
-By reading, the node with that clock can settle no debt, and does not take a debtor for back, so it tells of a caveat for good. A full node leaves out the debtors that are back. To do the same here has not been tried.
+By reading, the node with that clock can settle no debt, and does not take a debtor for back, so it tells of a caveat for good. A full node leaves out the debtors that are back. A trace bears that out: it keeps three gaps for good, and every peer is mute to it.
+To do the same here was not tried, since it is not safe by itself: a full node forwards questions to those debtors, and this one cannot. Only a node that bypasses it could ignore such a caveat. The case still failed in two runs of two.

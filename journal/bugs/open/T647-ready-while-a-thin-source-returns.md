@@ -5,4 +5,4 @@
 - **State:** open.
 - **How it showed:** Among four real nodes, the only holder of 11,000 payments came back on 60 kB/s. Its three peers stayed ready for 3.6 to 4.7 s, in two runs, against 0.8 to 2.2 s in one run with debts.
 - **Cause:** Not traced. The guess was that lists of IDs hold up the first echo on each of its six links. `e8df32f6` sends the echo first, and one run then gave 3.2 to 4.1 s.
-- **Test:** none.
+- **Test:** The case `ready_while_a_thin_source_returns` is expected to fail. Its three nodes stayed ready for 1.6, 4.1 and 3.4 s, and for 0.2 s at most on fast lines. A story with one line of 60 kB/s did not show it.

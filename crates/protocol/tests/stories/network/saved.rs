@@ -51,8 +51,8 @@ impl Network {
 
     /// Each start finds them and the claim as the node's file would give them back, which must be as they were (T1060).
     pub(super) fn reread_gaps(&mut self, node: usize) {
-        let Saved { gaps, claim, .. } = &mut self.pool(node).saved;
-        for gap in gaps.iter() {
+        let Saved { gaps, namers, claim, .. } = &mut self.pool(node).saved;
+        for gap in gaps.iter().chain(namers.iter()) {
             assert_eq!(gap_lines::read_gap(&gap_lines::write_gap(gap)).as_ref(), Some(gap));
         }
         assert_eq!(gap_lines::read_claim(&gap_lines::write_claim(claim)).as_ref(), Some(&*claim));
