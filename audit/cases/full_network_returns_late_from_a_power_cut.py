@@ -1,6 +1,6 @@
 """T1900. All 150 nodes of a network with 32 links are killed under load, and start together. It must heal within 30 s.
 
-It runs on 6 cores, which just carry that load. With --control nobody is killed, and all must be delivered.
+It runs on 6 cores, which carry that load. With --control nobody is killed, and all must be delivered.
 """
 
 import os

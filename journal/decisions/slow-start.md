@@ -4,10 +4,24 @@
 
 - **The problem.** 150 nodes with 32 links that are killed under load, and start together, never deliver again ([T1470](../bugs/closed/T1470-common-restart-collapses.md)).
 - **The choice.** A restarted node begins with four outbound links, and opens the rest as processors allow (`links/growth.rs`). A starved thread gives its ticks a fifth of its time. Saves are cheaper, and none is later. A status waits for the next tick.
-- **The number.** The heal takes 16 to 21 s on 7 or 8 cores, against never.
-- **The misses.** On 6 cores it takes 48 s or more, and on 5, which just carry the control, it does not end. Nodes answer reads only after about 50 s.
+- **The number.** The heal takes 16 to 53 s on 8 cores, against never. Three seeds of five keep 30 s.
+- **The misses.** On 6 cores it takes 48 s or more, and on 5, which just carry the control, it does not end. Nodes answer reads only after 55 s or more.
 
 Unless a row says otherwise, each figure is one run of `scenarios/common-restart.toml`, shortened to 50 s after the restart. The builds had thin LTO, and four to eight networks ran side by side on a quiet AMD EPYC.
+
+## In turn with the code before
+
+The whole scenario, on 8 cores each. The two builds ran side by side, and the later one has other changes of the same day. The first two seeds ran together, while the host was short of time.
+
+| Seed | 41 | 42 | 43 | 44 | 45 |
+|---|---|---|---|---|---|
+| `0b314b36`: heal | Never | Never | Never | Never | Never |
+| `46d8f467`: heal, s | **53.2** | **41.2** | 20.0 | 21.3 | 15.9 |
+| Links left, of 32: before; after | 10; 32 | 9; 32 | 11; 32 | 10; 32 | 12; 32 |
+| The median node has caught up after, s | **Not in 75** | 72 | **Not by the end** | 67 | 55 |
+| Nodes that were never ready, of 150 | **116** | 0 | 0 | 0 | 0 |
+
+No client read in these runs. Each broke the limit of 1 s for an OK at p99.
 
 ## Whose word holds a node back
 
