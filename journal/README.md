@@ -66,6 +66,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [sparse-samples](decisions/sparse-samples.md) | What made gaps cheap enough for heals and overloads, change by change |
 | [lost-sites](decisions/lost-sites.md) | A gap for the last peer of a side, and why a gap for each differing hash lost |
 | [all-that-was-shown](decisions/all-that-was-shown.md) | Why announcements and differing hashes stay owed after all, and what that costs |
+| [manifests](decisions/manifests.md) | How a departed peer's hashes and marks are checked, and what keeps that cheap |
 | [gaps-at-a-start](decisions/gaps-at-a-start.md) | What a stop saves of what is in flight, and why that no longer has peers refuse |
 | [cost-of-evidence](decisions/cost-of-evidence.md) | What gaps cost for each link, in a calm network and after a common restart, and what has gone of that |
 | [showing-gaps](decisions/showing-gaps.md) | Digests that leave out gaps and can be compared, saving gaps, and ending them on a running node |
