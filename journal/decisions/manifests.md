@@ -69,3 +69,11 @@ Each rule came of a test that failed.
 - **That ten bits for each payment are too few to matter.** Seven tests of bytes and thin lines failed at first.
 - **That the rate of the flood tells when a manifest is too short.** The heal came after the surge. What the pool holds does.
 - **That it can always follow its answer.** A newcomer has the manifests of all its peers in its line, so one in twenty deaths fell between the two.
+
+## Where it stands
+
+**It does not pass all tests.** `so_do_they_on_a_very_thin_line` fails on the last form. Its seed 216 judges one payment, and has gone both ways with each change of the bytes.
+About 620 stories ran on the two forms before, of which two failed and have been mended. The rest last ran on a much earlier form. Of the simulations, only `a_small_surge…` ran on a late one. No real node has run this code, nor has the search of losses.
+The oracle found no wrong answer in the 300 worlds above, and no fresh ones were tried. `tumult` passed on seeds 2 to 12 on an earlier form, and on 1 and 2 on a later one.
+
+**The lesson.** Every rule for when to list was added for a marginal test, and they now take more lines than the proof does. The next try should pay only after a death, by asking a live peer, and keep manifests for a peer that is itself behind.
