@@ -66,7 +66,6 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [sparse-samples](decisions/sparse-samples.md) | What made gaps cheap enough for heals and overloads, change by change |
 | [lost-sites](decisions/lost-sites.md) | A gap for the last peer of a side, and why a gap for each differing hash lost |
 | [all-that-was-shown](decisions/all-that-was-shown.md) | Why announcements and differing hashes stay owed after all, and what that costs |
-| [manifests](decisions/manifests.md) | How a departed peer's hashes and marks are checked, and what keeps that cheap |
 | [gaps-at-a-start](decisions/gaps-at-a-start.md) | What a stop saves of what is in flight, and why that no longer has peers refuse |
 | [cost-of-evidence](decisions/cost-of-evidence.md) | What gaps cost for each link, in a calm network and after a common restart, and what has gone of that |
 | [showing-gaps](decisions/showing-gaps.md) | Digests that leave out gaps and can be compared, saving gaps, and ending them on a running node |
@@ -234,6 +233,7 @@ These pages describe designs that are gone in whole or in part, or that never we
 | Code that is gone | Its lesson |
 |---|---|
 | [resting](decisions/resting.md) | A slow node stops being needed: it answers `busy`, and proves that its peers hold all that it does |
+| [manifests](decisions/manifests.md) | Short IDs beside an answer that differs won 17 stories back, and are not in yet |
 | [inrush](decisions/inrush.md) | A listener tells a surge by its first hops, before any peer lags |
 | [slow-nodes](decisions/slow-nodes.md) | What a node learns of its own slowness from peers, they can fake |
 | [hostile-peers](decisions/hostile-peers.md) | Write the attackers first. A score needs a rule for each way of gaming it |

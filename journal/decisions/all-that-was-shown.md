@@ -1,7 +1,7 @@
 # All that a peer has shown stays owed
 
 **Status:** current. It ends [W601](../bugs/closed/W601-holder-dies-before-it-has-told.md), [W1300](../bugs/closed/W1300-announced-burst-is-denied.md), [W1301](../bugs/closed/W1301-backlog-of-a-relay-is-denied.md) and
-[W1302](../bugs/closed/W1302-pushed-burst-is-denied.md), and makes [T600](../bugs/open/T600-gap-though-nothing-is-lost.md) much likelier. [Manifests](manifests.md) have since replaced most of its guesses.
+[W1302](../bugs/closed/W1302-pushed-burst-is-denied.md), and makes [T600](../bugs/open/T600-gap-though-nothing-is-lost.md) much likelier.
 
 **Problem.** [Gaps](evidence.md) kept only what could be checked: claims, lists, samples and counts. A peer shows much more than that, and what it had prepared for its death waited behind its bodies.
 Five cases on real nodes denied accepted payments for good.

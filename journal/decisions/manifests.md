@@ -1,6 +1,7 @@
 # A manifest with what differs
 
-**Status:** current. It ends most of [T600](../bugs/open/T600-gap-though-nothing-is-lost.md), and [T1064](../bugs/open/T1064-circuits-gap-outlasts-a-full-disk.md) in the stories.
+**Status:** built, and taken out again. It is `a2c671e8` and `1dae1643`. It ended most of [T600](../bugs/open/T600-gap-though-nothing-is-lost.md), but `busy::so_do_they_on_a_very_thin_line` failed with it,
+it added 550 lines, and it had not run on real nodes, on fresh seeds, or through half of the stories. The rest of this page describes that build.
 
 **Problem.** [Each differing hash stays owed](all-that-was-shown.md), and a node could end one only by guessing which of its own payments the departed peer had held. The guess went by the order of its log, which says little while either end is catching up.
 Printing the gaps that lasted showed three kinds. In the oracle's 24 failing worlds, half were not hashes at all.

@@ -5,5 +5,5 @@
 - **State:** open. It is a form of [T600](T600-gap-though-nothing-is-lost.md). `tidewire forget gaps` ends it.
 - **How it showed:** In the audit's `tumult`, three of six runs ended with such a gap in one node's record, and none of three on 0.2.1 with a debt that refused anything. In the worst, all eight nodes refused 404s for 24 of 100 stamps.
 - **Cause:** By reading: such a gap has ranges and no IDs, so only a later circuit along the same way ends it (`readiness/uncrossed.rs`). Once the carrier has room, none is made.
-- **Since:** A circuit carries [manifests](../../decisions/manifests.md), by which its gap ends when the payments arrive. That is up to 8,192 payments, and not through a carrier whose line queues. The audit's trial has not been run again.
+- **Since:** It failed so in the one run on the final code too.
 - **Test:** That trial, in some runs. CI does not run it.

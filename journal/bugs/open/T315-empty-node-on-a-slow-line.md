@@ -10,4 +10,4 @@
 - **Fix, in part:** The replay begins with one supplier and 16 kB. `a_node_that_joins_empty_on_a_slow_line_gets_new_payments_in_time` now passes.
 - **What is left:** On a line of 200 kB/s, six payments took 13 s. A trace shows that they are those made before the node had a link. All later ones took under 2 s.
   The six belong to the last five seconds of history, which are pulled oldest first, and need 10 s of that line. Pulling that part newest first has not been tried.
-- **Test:** `new_payments_pass_the_history_that_fills_a_new_nodes_thin_line` has passed since [manifests](../../decisions/manifests.md). Why was not traced, and the cause above is unchanged.
+- **Test:** `new_payments_pass_the_history_that_fills_a_new_nodes_thin_line` is expected to fail.

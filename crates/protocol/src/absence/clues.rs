@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use super::manifest::stamps_of;
 use super::needs::Admitted;
 use super::{GapEnd, SavedGap};
 use crate::holdings::Clue;
 use crate::types::range::{intersection, join};
-use crate::{GapCause, Instant, SliceRange};
+use crate::{Instant, SliceRange};
 
 /// The pause between two looks is a quarter of the gap's age, up to this. Most end in a moment, and the rest seldom do.
 const PAUSE_MAX: Duration = Duration::from_secs(2);
@@ -42,10 +41,7 @@ impl Looks {
             }
             GapEnd::Announced { naming, announcements } => {
                 announcements.retain(|it| is_left(it.stamps(), Clue::Announcement(*naming, it)));
-                // More may have been queued behind an announcement, but a manifest has all.
-                if announcements.is_empty() || gap.cause != GapCause::Unarrived {
-                    gap.stamps = intersection(&gap.stamps, &stamps_of(announcements.iter()));
-                }
+                gap.stamps.retain(|_| !announcements.is_empty());
             }
             _ => {}
         }

@@ -4,12 +4,11 @@
 
 use rangemap::RangeMap;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use tidewire_transaction::Slice;
 
+use super::GapEnd;
 use super::spans::Spans;
-use super::{Admitted, GapEnd};
-use crate::holdings::{Clue, Print};
+use crate::holdings::Print;
 use crate::types::range::{hull, join, without};
 use crate::wire::Parity;
 use crate::{Instant, Salt, SliceRange};
@@ -57,23 +56,6 @@ impl Prints {
         self.pieces.iter().map(|(it, (_, print))| (SliceRange { start: it.start, end: it.end }, print.as_ref()))
     }
 
-    pub fn includes(&self, range: SliceRange) -> bool {
-        self.pieces.gaps(&(range.start..range.end)).next().is_none()
-    }
-
-    /// Drops those from that time or before that the pool matches, up to the first that it does not. Returns where they all were.
-    pub fn drop_matched(&mut self, time: Instant, salt: Salt, pool: &mut impl Admitted) -> Vec<SliceRange> {
-        let due = self.pieces.iter().filter(|(_, (at, _))| *at <= time);
-        let due = Vec::from_iter(due.map(|(it, (_, print))| (SliceRange { start: it.start, end: it.end }, print)));
-        let is_matched = |print: &Option<Print>| {
-            print.as_ref().is_some_and(|it| pool.matches(Clue::Print(salt, it), false) == Some(true))
-        };
-        let matched = due.iter().map(|it| it.1).map(is_matched).take_while(|it| *it).count();
-        let stamps = Vec::from_iter(due.iter().map(|it| it.0));
-        stamps[..matched].iter().for_each(|&it| self.close(time, it));
-        stamps
-    }
-
     /// Whether any was shown by that time.
     pub fn has_any_from(&self, time: Instant) -> bool {
         self.pieces.iter().any(|(_, (at, _))| *at <= time)
@@ -100,17 +82,9 @@ impl Prints {
         2 * self.pieces.len()
     }
 
-    /// The gaps that they would leave. The parities are left out if they have more bytes than that, and so is each fingerprint
-    /// that is `listed`.
-    pub fn gaps(
-        &self,
-        salt: Salt,
-        parity_size_max: usize,
-        listed: &[SliceRange],
-    ) -> impl Iterator<Item = (GapEnd, Vec<SliceRange>)> {
-        let is_needed = |it: &Range<Slice>| !without(&[SliceRange { start: it.start, end: it.end }], listed).is_empty();
-        let needed = self.pieces.iter().filter(|it| listed.is_empty() || is_needed(it.0));
-        let all = needed.filter_map(|(_, (at, print))| print.as_ref().map(|it| ((it.query.range, at), it)));
+    /// The gaps that they would leave. The parities are left out if they have more bytes than that.
+    pub fn gaps(&self, salt: Salt, parity_size_max: usize) -> impl Iterator<Item = (GapEnd, Vec<SliceRange>)> {
+        let all = self.pieces.iter().filter_map(|(_, (at, print))| print.as_ref().map(|it| ((it.query.range, at), it)));
         let mut prints = Vec::from_iter(BTreeMap::from_iter(all).into_values().cloned());
         prints.iter_mut().filter(|_| self.parity_size > parity_size_max).for_each(|it| it.parity = Parity::default());
         let [described, others] = [true, false].map(|has_one| {

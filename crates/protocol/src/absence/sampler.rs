@@ -50,7 +50,7 @@ pub(super) struct Sampler {
     /// What was stamped ahead of the flood's slices. A replay leaves those out, so its cursor says nothing of them.
     ahead: Reservoir,
     /// Where those slices ended at the last tick.
-    pub present: Slice,
+    present: Slice,
     /// For each length of period, what was latest at the end of the last two.
     periods: [[Option<Sample>; 2]; PERIODS],
     second: u64,
@@ -58,7 +58,6 @@ pub(super) struct Sampler {
     late: VecDeque<Sample>,
     /// In IDs.
     budget: Option<TokenBucket>,
-    pub manifests: TokenBucket,
     pub is_uplink_thin: bool,
     /// Those that are linked and not silent.
     pub peers: usize,
@@ -68,8 +67,7 @@ impl Sampler {
     /// The upload may have a `cap`, in bytes a second.
     pub fn new(now: Instant, cap: Option<u64>) -> Self {
         let share = cap.map(|cap| cap as f64 / CAP_SHARE_ONE_IN / ID_SIZE);
-        let budget = share.map(|it| TokenBucket::full(SAVED_SECONDS * it, it, now));
-        Self { budget, manifests: super::manifest::budget(now), ..Self::default() }
+        Self { budget: share.map(|it| TokenBucket::full(SAVED_SECONDS * it, it, now)), ..Self::default() }
     }
 
     /// The flood's slices end at the `present`.
@@ -140,11 +138,6 @@ impl Sampler {
         let has_room = self.has_room_for(now, count);
         self.budget.iter_mut().filter(|_| has_room && count > FREE_MAX).for_each(|it| it.spend(count as f64));
         has_room
-    }
-
-    /// Pays for so many, however few, if a cap has room for them.
-    pub fn is_within_cap(&mut self, now: Instant, count: usize) -> bool {
-        self.budget.as_mut().is_none_or(|it| it.balance(now) >= count as f64 && (it.spend(count as f64), true).1)
     }
 
     pub fn check_invariants(&self) {

@@ -1,9 +1,12 @@
 //! Proving, without the peer, that the node holds all that went into a fingerprint or an announcement of that peer's.
 //!
-//! A hash cannot be taken apart. Where no [manifest](crate::absence) stands for it the two kept pace, so the peer had the first so many
-//! that the node admitted, but for some in flight. A wrong guess passes once in 2^32, and one look makes fewer than 2^12.
+//! A hash cannot be taken apart, so its set is guessed from the order in which the node admitted things. A peer that kept pace had the
+//! first so many, but for some in flight. One that was across a cut had the last so many too. One that was ahead had what the node has
+//! pulled. A wrong guess passes once in 2^32, and one look makes fewer than 2^12.
 
+use std::collections::VecDeque;
 use std::iter::Peekable;
+use std::ops::RangeInclusive;
 use tidewire_transaction::{Entry, Slice, Summary};
 
 use super::parity::{explains, groups_in};
@@ -17,8 +20,12 @@ use crate::{Instant, Key, Pool, Salt, SliceRange, Unreadable};
 
 /// A range with more has to be just the same as the peer's.
 const GUESSED_MAX: u64 = 1 << 17;
+/// So many guesses are made of where the first end and the last begin, in a sum.
+const SPLITS_MAX: usize = 512;
 /// The checksum of an announcement tells which of two with one short ID is meant, so many times. It has 32 bits to spare.
 const AMBIGUOUS_MAX: usize = 32;
+/// 1.5 MB.
+const RUNS_MAX: usize = 1 << 16;
 /// In nanoseconds a second: for gaps, and for linked peers. A fifth of that can be saved up.
 const WORK_PER_SECOND: [f64; 2] = [1e8, 2e6];
 
@@ -43,6 +50,9 @@ pub(crate) enum Clue<'a> {
 }
 
 pub(crate) struct Matcher {
+    /// The positions of what pulls have brought in this run, in order. The oldest are forgotten first.
+    pulled: VecDeque<RangeInclusive<u64>>,
+    is_in_run: bool,
     work: [TokenBucket; 2],
     /// The node is short of time, or its flood is late. Gaps then have to do with the lesser budget, and linked peers get none.
     pub is_strained: bool,
@@ -51,7 +61,22 @@ pub(crate) struct Matcher {
 impl Matcher {
     pub fn new(now: Instant) -> Self {
         let work = WORK_PER_SECOND.map(|it| TokenBucket::full(it / 5.0, it, now));
-        Self { work, is_strained: false }
+        Self { pulled: VecDeque::new(), is_in_run: false, work, is_strained: false }
+    }
+
+    /// The pool has admitted something there.
+    pub fn admitted(&mut self, position: u64, is_pulled: bool) {
+        let was_in_run = std::mem::replace(&mut self.is_in_run, is_pulled);
+        if is_pulled {
+            let start = self.pulled.pop_back_if(|_| was_in_run).map_or(position, |run| *run.start());
+            self.pulled.drain(..self.pulled.len().saturating_sub(RUNS_MAX - 1));
+            self.pulled.push_back(start..=position);
+        }
+    }
+
+    fn is_pulled(&self, position: u64) -> bool {
+        let at = self.pulled.partition_point(|run| *run.end() < position);
+        self.pulled.get(at).is_some_and(|run| run.contains(&position))
     }
 }
 
@@ -101,7 +126,9 @@ impl<P: Pool> Holdings<P> {
         for slice in self.held_slices(range) {
             self.for_each_entry(slice, |entry| log.push(entry))?;
         }
-        self.add_work(if method == Method::Tree { 6 } else { 2 } * price::REHASH * held + 4 * price::NO_SUBSET);
+        self.add_work(if method == Method::Tree { 16 } else { 2 } * price::REHASH * held + 4 * price::NO_SUBSET);
+        // Most likely the peer had all that has come since.
+        let likeliest = theirs.count.saturating_sub(held.saturating_sub(ours)) as usize;
         log.sort_unstable_by_key(|it| it.position);
         if method == Method::Sum && range.split(u64::MAX).len() == 1 {
             let (earlier, later) = log.split_at(log.len().min(ours as usize));
@@ -112,27 +139,39 @@ impl<P: Pool> Holdings<P> {
                 return Ok(true);
             }
         }
-        Ok(is_first_of(&log, print, salt))
+        let is_among = |log: &[Entry]| log.len() as u64 >= theirs.count && is_among(log, print, likeliest, salt);
+        Ok(is_among(&log) || {
+            log.sort_by_key(|it| !self.matcher.is_pulled(it.position));
+            is_among(&log)
+        })
     }
 }
 
-/// Whether a fingerprint is of the first so many of these, or nearly so.
-fn is_first_of(log: &[Entry], &Print { query, theirs, .. }: &Print, salt: &Salt) -> bool {
-    if query.method != Method::Tree {
-        return is_subset(theirs, &Vec::from_iter(log.iter().map(|it| salt.hash(Key::of(&it.id.hash)))));
+/// Whether a fingerprint is of the first and the last of these. It is `likeliest` of so many of the first.
+fn is_among(log: &[Entry], &Print { query, theirs, .. }: &Print, likeliest: usize, salt: &Salt) -> bool {
+    let count = theirs.count as usize;
+    let last_from = |first: usize| log.len() - (count - first);
+    if query.method == Method::Tree {
+        let mut sorted = Vec::from_iter(log.iter().enumerate());
+        sorted.sort_unstable_by_key(|(_, it)| (it.id.slice(), it.id.hash));
+        let is_guessed = |is_in: &dyn Fn(usize) -> bool| {
+            let guess = Vec::from_iter(sorted.iter().filter(|it| is_in(it.0)).map(|it| &it.1.id));
+            let leaves = guess.chunk_by(|one, next| one.slice() == next.slice());
+            let leaves = leaves.map(|run| (run[0].slice(), Summary::of_slice(run.iter().map(|it| &it.hash))));
+            let Summary { count, digest } = combine(&mut leaves.peekable(), query.range, TOP);
+            fingerprint(count, salt.hash(Key::of(&digest))) == theirs
+        };
+        // Transactions in flight overtake each other.
+        let mut swaps = (count.saturating_sub(2)..count).flat_map(|out| (count..count + 2).map(move |to| (out, to)));
+        return [count, likeliest, 0].into_iter().any(|first| is_guessed(&|at| at < first || at >= last_from(first)))
+            || swaps.any(|(out, to)| is_guessed(&|at| at < count && at != out || at == to));
     }
-    let (count, mut sorted) = (theirs.count as usize, Vec::from_iter(log.iter().enumerate()));
-    sorted.sort_unstable_by_key(|(_, it)| (it.id.slice(), it.id.hash));
-    // Transactions in flight overtake each other.
-    let swaps = (count.saturating_sub(2)..count).flat_map(|out| (count..count + 2).map(move |to| (out, to)));
-    [(0, 0)].into_iter().chain(swaps).any(|(out, to)| {
-        let guess = sorted.iter().filter(|it| it.0 < count && it.0 != out || it.0 == to);
-        let guess = Vec::from_iter(guess.map(|it| &it.1.id));
-        let leaves = guess.chunk_by(|one, next| one.slice() == next.slice());
-        let leaves = leaves.map(|run| (run[0].slice(), Summary::of_slice(run.iter().map(|it| &it.hash))));
-        let Summary { count, digest } = combine(&mut leaves.peekable(), query.range, TOP);
-        fingerprint(count, salt.hash(Key::of(&digest))) == theirs
-    })
+    let hashes = Vec::from_iter(log.iter().map(|it| salt.hash(Key::of(&it.id.hash))));
+    let sums = hashes.iter().scan(0, |sum: &mut u64, &hash| (*sum = sum.wrapping_add(hash), Some(*sum)).1);
+    let sums = Vec::from_iter([0].into_iter().chain(sums));
+    let sum = |first: usize| sums[first].wrapping_add(sums[log.len()]).wrapping_sub(sums[last_from(first)]);
+    let firsts = (likeliest.saturating_sub(SPLITS_MAX / 2)..=count).take(SPLITS_MAX);
+    is_subset(theirs, &hashes) || firsts.map(sum).any(|sum| fingerprint(theirs.count, sum) == theirs)
 }
 
 /// What the tree would say of a pool with only these leaves.

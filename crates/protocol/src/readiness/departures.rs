@@ -50,8 +50,7 @@ impl Readiness {
             let (awaited_to, flooded) = (is_awaited.then(|| self.latest_stamp()), self.flooded_slices());
             let is_compared = it.cover.was_asked || it.deliveries.is_sending(now);
             let (peer, salt, latest) = (&it.identity, it.salt, self.latest_stamp());
-            let has_gone = !self.witnesses.contains_key(&link);
-            let departure = Departure { peer, salt, awaited_to, is_compared, flooded, latest, ids_max, has_gone };
+            let departure = Departure { peer, salt, awaited_to, is_compared, flooded, latest, ids_max };
             let ends_by_arrival = |gap: &SavedGap| matches!(gap.end, GapEnd::Arrival { .. } | GapEnd::Announced { .. });
             gaps.extend(account.gaps(now, &departure).into_iter().filter(|it| !is_in_flight || ends_by_arrival(it)));
         }
@@ -144,9 +143,6 @@ impl Readiness {
         }
         self.review_holders(now, if self.refuted_lag.is_none() { alive.start } else { Slice(0) });
         self.tracker.tick(now, holdings, alive, self.refuted_lag.is_none());
-        for (&link, it) in self.witnesses.iter() {
-            self.tracker.drop_matched(now, (link, it.salt), holdings, it.record.is_silent);
-        }
     }
 
     fn end_gaps_of_returned(&mut self, now: Instant) {

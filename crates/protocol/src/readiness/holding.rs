@@ -105,9 +105,8 @@ impl Readiness {
         let has_answered = |key| self.witnesses.values().any(|it| it.identity.key == key && it.record.has_answered);
         if !differing.is_empty() && self.witnesses.get(&link).is_some_and(|it| !has_answered(it.identity.key)) {
             let differing = intersection(differing, &[self.all_stamps()]);
-            self.tracker.with(link, |it| differing.iter().for_each(|&range| it.probe_differed(context.now, range)));
+            self.tracker.with(link, |it| differing.iter().for_each(|&range| it.probed.enter(context.now, range)));
         }
-        self.with(link, |it| it.showing.has_echoed |= !(same.is_empty() && differing.is_empty()));
         self.tell_ids(context, holdings, link, Occasion::Echoing { same, differing });
     }
 
@@ -133,11 +132,7 @@ impl Readiness {
     pub fn receive_holding(&mut self, now: Instant, holdings: &Holdings<impl Pool>, link: LinkId, it: Holding) {
         // Each is sent once on most links, and may be all that a crash would leave to go by.
         let is_weighty = matches!(it, Holding::Inventory(_) | Holding::Unlisted(_) | Holding::Sparse(_));
-        let is_manifest = matches!(it, Holding::List(..) | Holding::Complete { .. });
         self.tracker.receive(now, holdings.span(), link, it);
-        if is_manifest {
-            return;
-        }
         self.with(link, |it| {
             if is_weighty && it.lists_recorded < LISTS_RECORDED_MAX {
                 (it.recorded_at, it.lists_recorded) = (None, it.lists_recorded + 1);

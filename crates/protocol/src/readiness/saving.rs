@@ -74,7 +74,7 @@ impl Readiness {
         for link in Vec::from_iter(self.witnesses.iter().map(|(&link, _)| link)) {
             all.extend(self.gaps_to_record(now, link));
         }
-        all.extend(self.uncrossed.links().flat_map(|link| self.gaps_of_circuit(now, link, false)));
+        all.extend(self.uncrossed.links().flat_map(|link| self.gaps_of_circuit(now, link)));
         all.extend(self.outvoted.saved(self.present.0.saturating_mul(Slice::MS)));
         self.ledger.due_at = if all.is_empty() { now } else { now + RECORD_INTERVAL };
         if *self.ledger.saved != *all {

@@ -3,9 +3,9 @@
 use tidewire_transaction::TransactionId;
 
 use super::format::List::Rest;
-use super::format::{COUNT, Pair, Usual, layout};
+use super::format::{Usual, layout};
 use super::replay::STAMPS;
-use super::{Fingerprint, HalfId, Message};
+use super::{HalfId, Message};
 use crate::{ShortId, SliceRange};
 
 /// One of those.
@@ -26,19 +26,6 @@ pub enum Holding {
     Sparse(Vec<SliceRange>),
     /// I hold these, and their push or their announcement follows. They are given as in an announcement, with the checksum.
     Preview(u64, Vec<ShortId>),
-    /// Part of my manifest, in the same form. It needs [`Features::MANIFESTS`](super::Features::MANIFESTS), as does the next.
-    List(u64, Vec<ShortId>),
-    /// The end of a manifest.
-    Complete {
-        /// It goes for the next message too, which was made no later.
-        is_ahead: bool,
-        /// My last so many have all that I hold in the ranges.
-        lists: u64,
-        /// The fingerprint, by the tree, of what I have cut off the first.
-        older: Option<(SliceRange, Fingerprint)>,
-        /// They are in order.
-        ranges: Vec<SliceRange>,
-    },
 }
 
 /// What a node has accepted or imported, and has not seen two peers get.
@@ -63,15 +50,12 @@ impl Holding {
     pub const UNLISTED_MAX: usize = 16;
     /// The most transactions in one `Kept`.
     pub const KEPT_MAX: usize = 2048;
-    /// The most ranges in one `Complete`.
-    pub const COMPLETE_MAX: usize = 256;
 }
 
 impl Message {
     /// Whether it shows what its sender holds, and so must not wait behind bodies.
     pub fn is_evidence(&self) -> bool {
-        let may_wait = |it: &Holding| matches!(it, Holding::Kept(_) | Holding::List(..) | Holding::Complete { .. });
-        matches!(self, Self::Announce(_)) || matches!(self, Self::Holding(it) if !may_wait(it))
+        matches!(self, Self::Announce(_)) || matches!(self, Self::Holding(it) if !matches!(**it, Holding::Kept(_)))
     }
 
     /// What goes ahead for such a message, and whether that still has to follow in its place. Only a claim need not, since an
@@ -84,9 +68,6 @@ impl Message {
 }
 
 layout! { Holding, "type":
-    [55, 0] => [Self::List(checksum, short_ids)] checksum, short_ids;
-    [55, 1] => [Self::Complete { is_ahead, lists, older, ranges }]
-        is_ahead, lists: COUNT, older: OLDER, ranges: Rest(Holding::COMPLETE_MAX, STAMPS);
     [120] => [Self::Claim(Claim { stamps, last: None, names })] stamps, names: Rest(Holding::NAMES_MAX, Usual);
     [121] => [Self::Claim(Claim { stamps, last: Some(last), names })] stamps, last, names: Rest(Holding::NAMES_MAX, Usual);
     [122] => [Self::Samples(ids)] ids: Rest(Holding::SAMPLES_MAX, Usual);
@@ -97,16 +78,6 @@ layout! { Holding, "type":
     [127] => [Self::Preview(checksum, short_ids)] checksum, short_ids;
 }
 
-const OLDER: Pair<Option<(SliceRange, Fingerprint)>> = Pair(
-    |older, out| {
-        _ = older.iter().fold(out.put(&older.map(|it| it.0)), |out, it| out.number(it.1.count).put(&it.1.hash))
-    },
-    |input| {
-        let Some(range) = input.get()? else { return Ok(None) };
-        Ok(Some((range, Fingerprint { count: input.count()?, hash: input.get()? })))
-    },
-);
-
 pub(super) fn is_holding(message: &[u8]) -> bool {
-    matches!(message, [55 | 120..=127, ..])
+    matches!(message, [120..=127, ..])
 }

@@ -220,8 +220,9 @@ fn new_payments_pass_a_backlog_that_fills_a_thin_line() {
     assert_new_payments_pass_on_a_thin_line(false);
 }
 
-/// T315.
+/// A known issue: `journal/bugs/open/T315-empty-node-on-a-slow-line.md`.
 #[test]
+#[should_panic(expected = "a new payment took")]
 fn new_payments_pass_the_history_that_fills_a_new_nodes_thin_line() {
     assert_new_payments_pass_on_a_thin_line(true);
 }

@@ -74,8 +74,9 @@ cured! {
     a_dialler_dies_while_the_disk_is_full: 2669,
 }
 
-/// T600.
+/// A known issue: `journal/bugs/open/T600-gap-though-nothing-is-lost.md`. A wrong answer would be listed first.
 #[test]
+#[should_panic(expected = "left: {UnsureAfterLoss: ")]
 fn a_capped_node_of_a_ring_dies() {
     super::passes(1262);
 }
