@@ -1390,4 +1390,20 @@ A second reader found those as strict, with one loss. Each story under T600 stop
 | `a_partition_behind_a_load_balancer_heals_although_each_side_has_filled_its_links` | Its set-up required all links to be filled after ten minutes, which is the balancer's luck, and failed once other random draws were made. The cut now goes on until they are, for an hour at most. The limit on the heal is the same | Weaker in its set-up. The earlier deadline is the expected failure of T1868 |
 | `processors_that_carry_a_surge_should_get_over_a_shortage`, again | It had passed only by its seed: the same build failed on two of four ([T160](bugs/open/T160-surge-short-of-processor-time.md)). Seed 1 now fails too. It has three seeds, and is expected to fail as in 0.3.0 | Weaker |
 | `a_stop_asks_about_a_late_receipt_too_and_waits_a_while_for_the_pledge_to_empty` | It requires the longer wait of W1865 while a question is open | It no longer checked the wait of 1 s without a question. That is back |
-| Three tests of `state/replicas` that moved a pool aside | They had the doubt end though 100 payments of that pool were not back, which is W2027. Their pools now vanish, and a new test has one aside | Not yet |
+| `a_pool_that_has_vanished_is_in_doubt_until_a_replica_is_covered_or_the_operator_gives_it_up` | Its pool was moved aside, and now vanishes. It had the doubt end though 100 payments of that pool were not back, which is W2027. A new test has a pool aside, and forbids that | Weaker. It checked that the doubt about a pool that is aside outlasts a second start. The new test starts only once, and `renamed_pool_is_denied` only prints that answer. It now has that second start |
+| `no_replica_vouches_for_a_whole_pool_until_the_last_that_it_had_is_back` | Its pool vanishes too, for the same reason. So the marker alone still decides. The four cases and the assertion are the same | As strict |
+| `the_last_of_one_lost_pool_does_not_stand_for_another` | It has a new name, and its pools vanish. It now tries both orders of return, after a restart (W2020) | Stricter |
+| `a_stop_asks_about_a_late_receipt_too_and_waits_a_while_for_the_pledge_to_empty` | It checks the shorter wait without an open question again | Stricter |
+| `only_the_time_since_the_last_exchange_counts` | It says that no bytes are unread. A new test has the other case (T2079) | As strict |
+| `a_common_start_ends_though_some_node_is_always_restarting`, `a_common_start_ends_though_one_node_is_starved` | They were expected to fail, and must now pass (T960, T1110) | Stricter |
+| `and_it_should_stay_whole_once_it_has_all` | It is still expected to fail (T1867), now at any of four speeds of the line. It no longer tells whether the first speed shows the bug. `nor_if_it_has_been_linked_for_long` keeps that speed and its limit | As strict |
+| `such_a_heal_should_take_thirty_seconds` | It is still expected to fail (T37), now with 0.115 or 0.09 of a core. With the first the heal takes about 30 s, so timing decides it. A late heal passed before too. No test requires a timely one at 0.115 | As strict |
+| `reread_gaps`, in the stories | Each start also checks that the saved namers read back as they were (T1062) | Stricter |
+| The examples of the wire format | They also have `Shown`, `Resting`, `Restate` and `Statement` | Stricter |
+| The oracle's cured seeds | They also have 8800420, a backlog of large payments | Stricter |
+| `react_to_check` in `arbitrary_messages`, and `react` in the hostile outsider's checks | A wildcard replaces the list of checks that get no answer. The earlier kinds are answered as before | Weaker. They answered every kind of question, and a new kind did not compile. The new `Restate` gets no answer, and neither builds a `Statement`. A defect in handling a false one would pass |
+| `common_start_amid_restarts_never_ends` | It has left `OPEN`. A refusal now fails it, and a wrong answer still does | Stricter |
+| `jitter_keeps_a_caught_up_node_unready`, `upgrade_beside_a_copy_of_the_pool_stops_404s` | They have left `OPEN`, with the same code (T296, T1862) | Stricter |
+| `crowded_network_never_returns_from_a_power_cut` | It has left `OPEN`, with the same code (T1470). Only a comment of its scenario has changed | Stricter |
+| `OPEN` in `audit/cases/run` | It has five more cases, all of them new. No case that had to pass has entered it | As strict |
+| `QUICK` in `audit/cases/run` | It has ten more cases, and has lost none | Stricter |

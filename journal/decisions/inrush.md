@@ -49,6 +49,7 @@ That delivered in 0.9 to 2.0 s at p99, but broke some other limit in two runs of
 
 ## Wrong guesses
 
+- **That any delay which doubles should be told at once.** After a pause that made 0.12% of answers needlessly `busy` in a simulation, where 0.1 are allowed. Now only an inrush is. The runs above were made before that.
 - **That a smaller backlog is the cure.** Without the cheaper saves and ticks, the network collapsed from 32,000 too. It takes both.
 - **That the duplicates of a collapse, 44 B for each payment, are its cause.** Remembering short IDs for longer changed nothing.
 

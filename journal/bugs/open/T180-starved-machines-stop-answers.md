@@ -1,7 +1,7 @@
 # T180: a few starved machines stop four in ten 404s and digests
 
 - **Kind:** `not_ready` without need
-- **Summary:** A few nodes that cannot keep up with their links stop most of a network's 404s and digests for 5 to 10 s, or for as long as they are slow if the flood is light. After a tenfold surge on short processors, delivery takes 14 to 25 s at p99, and clients may stay `busy`.
+- **Summary:** A few nodes that cannot keep up with their links stop most of a network's 404s and digests for 5 to 10 s, or for as long as they are slow if the flood is light, they have a gap, or they are among their diallers' few seeds.
 - **State.** Open for the first seconds, in a light flood, and beside earlier releases. Otherwise a slow node now [rests](../../decisions/resting.md), which the stories of `resting.rs` show. The case `slow_nodes` passes in some runs only, and its verdict depends on the machine's speed.
 - **How it showed.** Among [1,360 real nodes on 17 machines](../../decisions/full-size.md), with no fault, two machines were overloaded (run 21). Only 62% of the absent IDs got their 404, and 57% of digests were given.
   With restarts and one overloaded machine of 16, that was 79% and 71% in run 24, and 64% and 59% in run 30, both at 32 links. At 8 links it was 99.9% and 99.8% (run 25).

@@ -85,8 +85,11 @@ fn on_the_next_seed_they_do_not() {
 #[test]
 #[should_panic(expected = "the heal is late")]
 fn such_a_heal_should_take_thirty_seconds() {
-    let report = heal_with_a_share_of_a_core(0.115, 2);
-    assert!(report.verdicts.iter().all(|it| it.kept || it.promise != "heal"), "the heal is late\n{report}");
+    // With the first share it takes about 30 s, so that any change of timing decides it anew.
+    for share in [0.115, 0.09] {
+        let report = heal_with_a_share_of_a_core(share, 2);
+        assert!(report.verdicts.iter().all(|it| it.kept || it.promise != "heal"), "the heal is late\n{report}");
+    }
 }
 
 /// Release 0.1.0 took 29 s for this. `journal/bugs/open/T37-long-heal-collapses.md` has what was tried.

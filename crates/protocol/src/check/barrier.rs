@@ -164,9 +164,7 @@ impl Barrier {
             leg.is_stranger = standing.is_stranger(now, link);
             (link, leg)
         };
-        // The question before this round has shown that it still rests, or that it is late.
-        let is_spared = |link| standing.is_excused(link) && standing.is_stranger(now, link);
-        let legs = links.iter().filter(|it| range.width() > 0 && !is_spared(it.0)).map(leg).collect();
+        let legs = links.iter().filter(|_| range.width() > 0).map(leg).collect();
         Round { reads, range, began_at: now, ends_at: now + ROUND_MAX, verifier, legs, bytes: 0 }
     }
 

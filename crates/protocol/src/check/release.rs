@@ -67,8 +67,9 @@ impl Releases {
         let due =
             self.attempts.iter_mut().filter(|(link, it)| now >= it.due_at.max(due_at) && !standing.is_excused(**link));
         let due = due.filter_map(|(&link, it)| Some((link, links.get(link).filter(|it| it.is_resting)?, it)));
-        let (link, peer, it) =
-            due.filter(|it| links.can_spare(it.0)).min_by_key(|(_, peer, it)| (!peer.is_outbound(), it.due_at))?;
+        let (link, peer, it) = due
+            .filter(|it| links.can_spare(it.0, context.config.outbound))
+            .min_by_key(|(_, peer, it)| (!peer.is_outbound(), it.due_at))?;
         let is_fresh = it.statement.as_ref().is_some_and(|(_, came_at)| now - *came_at < FRESH_FOR);
         it.turns += u32::from(!is_fresh);
         it.due_at = now + if is_fresh { PAUSE } else { PAUSE_MAX.min(2 * PAUSE * it.turns) };

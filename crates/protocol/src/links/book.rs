@@ -119,6 +119,11 @@ impl Book {
         self.get(address).is_some_and(|entry| entry.is_seed)
     }
 
+    /// Whether it is a seed, or one that a seed's name stands for, and there are at most so many seeds.
+    pub fn is_among_few_seeds(&self, address: &Address, most: usize) -> bool {
+        (self.is_seed(address) || self.named.values().any(|it| it.contains(address))) && self.seeds().count() <= most
+    }
+
     pub fn seeds(&self) -> impl Iterator<Item = &Address> {
         self.entries.iter().map(|it| &it.address).filter(|it| self.is_seed(it))
     }

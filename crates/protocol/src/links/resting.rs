@@ -48,6 +48,8 @@ pub(crate) struct Symptoms {
     /// It is fetching a backlog, or serving one.
     pub is_healing: bool,
     pub has_caught_up: bool,
+    /// It has a gap, or lacks what has been named. Its peers refuse for that, and no rest may begin that would release them.
+    pub has_doubt: bool,
     /// It may have lost something, or is full and speaks for the nodes beyond it. No statement shows that.
     pub must_be_heard: bool,
 }
@@ -118,7 +120,7 @@ impl Links {
         let it = &mut self.rest;
         it.alone_at = if 2 * prompt > all { now } else { it.alone_at };
         let is_explained = it.heal.is_some_and(|(first_at, _)| now - first_at < HEAL_MAX);
-        let may_begin = 3 * with_time >= 2 * all && !is_explained && !symptoms.must_be_heard;
+        let may_begin = 3 * with_time >= 2 * all && !is_explained && !symptoms.must_be_heard && !symptoms.has_doubt;
         let must_end = now - it.alone_at >= COMMON_FOR || symptoms.must_be_heard;
         (it.prompt_at, it.late_at) = if is_late { (it.prompt_at, Some(now)) } else { (now, it.late_at) };
         it.unsure_at = if is_late || !symptoms.has_caught_up { now } else { it.unsure_at };
@@ -154,13 +156,16 @@ impl Links {
     }
 
     /// Whether the node may do without a peer that rests. It keeps its pins, and most of its outbound peers must be prompt.
+    /// It also keeps its seeds if it has a slot for each: such links are laid out by hand, and one may be the only way between two sites.
     /// One that rests itself keeps all: it could take seconds over the proof, and the two would be closed to each other.
-    pub fn can_spare(&self, link: LinkId) -> bool {
+    pub fn can_spare(&self, link: LinkId, slots: usize) -> bool {
+        let is_chosen =
+            |it: &Peer| it.link.dialled.as_ref().is_some_and(|it| self.dialer.book.is_among_few_seeds(it, slots));
         let has_others = || {
             let prompt = self.outbound().filter(|(_, it)| it.is_prompt() && !it.is_full() && !it.is_visit()).count();
             prompt >= PROMPT_MIN && 2 * prompt > self.outbound_count()
         };
-        let is_spare = |it: &Peer| !self.is_pinned(&it.link) && (!it.is_outbound() || has_others());
+        let is_spare = |it: &Peer| !self.is_pinned(&it.link) && (!it.is_outbound() || has_others() && !is_chosen(it));
         !self.rest.is_on && self.get(link).is_some_and(is_spare)
     }
 }

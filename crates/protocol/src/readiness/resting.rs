@@ -27,6 +27,10 @@ impl Readiness {
         self.rank_peers(now);
     }
 
+    pub fn has_gaps(&self) -> bool {
+        self.tracker.gaps.hull().is_some()
+    }
+
     pub fn is_excused(&self, link: LinkId) -> bool {
         self.witnesses.get(&link).is_some_and(|it| it.is_excused)
     }

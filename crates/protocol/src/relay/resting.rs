@@ -20,6 +20,7 @@ impl<P: Pool> Relay<P> {
             is_flood_late: mark.mark().lag > 0 || conditions.pace == Pace::Behind,
             must_be_heard: self.links.ways.is_in_doubt || self.holdings.pool.has_lost_any() || self.holdings.is_full(),
             is_healing: replay.is_on() || replay.pressure.is_under_way(now) || self.followers.count(now) > 0,
+            has_doubt: readiness.has_gaps() || self.holdings.named.overdue_count > 0,
             has_caught_up: readiness.unverified_before().is_none(),
         };
         if let Some(late_for) = self.links.review_rest(now, symptoms) {

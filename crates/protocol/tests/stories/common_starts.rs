@@ -247,3 +247,10 @@ fn the_doubt_of_an_older_peer_is_heeded_whenever_it_comes() {
         row.iter().for_each(|&node| network.assert_undenied(node, &his));
     }
 }
+
+/// A known issue: `journal/bugs/open/W2046-common-start-ends-without-a-far-holder.md`.
+#[test]
+#[should_panic(expected = "denies a far holder's")]
+fn a_common_start_should_wait_for_a_holder_that_links_as_it_ends() {
+    assert_eq!([1142, 1287].into_iter().find_map(denying_in), None, "it denies a far holder's payments");
+}

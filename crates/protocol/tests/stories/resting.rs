@@ -13,7 +13,11 @@ const SLOW: usize = 0;
 
 /// Listeners that all dial each other, in a flood that is more than light.
 fn network(configure: impl Fn(usize, &mut Config)) -> Network {
-    let mut network = Network::mesh(LISTENERS, configure);
+    let mut network = Network::mesh(LISTENERS, |node, it| {
+        // Each is among its own seeds, and so those that are to leave the slow one have more seeds than slots.
+        it.outbound = if node == SLOW { it.outbound } else { LISTENERS - 1 };
+        configure(node, it);
+    });
     network.run_for(seconds(10));
     pay(&mut network, seconds(6));
     network
@@ -172,7 +176,8 @@ fn a_dialler_that_has_no_other_listener_stays_or_gets_in() {
     assert!(is_resting(&network, SLOW) && !has_dialled(&network, 1, SLOW));
     assert!([early, only, late].iter().all(|&node| has_dialled(&network, node, SLOW)));
     pay(&mut network, seconds(20));
-    assert!(is_resting(&network, SLOW) && [early, only, late].iter().all(|&node| network.holds_all(node, &accepted)));
+    assert!(is_resting(&network, SLOW));
+    assert!([early, only, late].iter().all(|&node| network.holds_all(node, &accepted)));
 }
 
 #[test]
@@ -207,4 +212,36 @@ fn nor_does_a_node_that_a_heal_has_made_late() {
         pay(&mut network, milliseconds(100));
         assert!(!is_resting(&network, SLOW));
     }
+}
+
+/// N2045.
+#[test]
+fn a_dialler_that_has_a_slot_for_each_of_its_seeds_stays() {
+    let mut network = network(|_, _| {});
+    let dialler = network.join(Config { discovers: false, ..Config::default() }, &Vec::from_iter(0..6));
+    pay(&mut network, seconds(3));
+    slow_down(&mut network, SLOW, 1500);
+    pay(&mut network, seconds(20));
+    assert!(is_resting(&network, SLOW) && !has_dialled(&network, 1, SLOW));
+    assert!(!network.close_reasons(dialler).contains(&CloseReason::Resting));
+}
+
+/// A known issue: `journal/bugs/open/W2048-gap-that-opens-during-a-rest.md`.
+#[test]
+#[should_panic(expected = "a peer denies it")]
+fn a_gap_that_opens_during_a_rest_should_bind_the_peers_too() {
+    let mut network = network(|_, _| {});
+    slow_down(&mut network, SLOW, 1500);
+    pay(&mut network, seconds(10));
+    let holder = network.join(Config { discovers: false, ..Config::default() }, &[SLOW]);
+    pay(&mut network, seconds(25));
+    network.intercept(holder, |_, it| Some(it).filter(|it| !matches!(it, Message::Bodies { .. })));
+    network.excuse_the_status();
+    let own = [network.transaction()];
+    network.accept(holder, &own[0]);
+    pay(&mut network, seconds(3));
+    network.cut_off([holder]);
+    pay(&mut network, seconds(15));
+    assert!(is_resting(&network, SLOW));
+    assert!((1..LISTENERS).all(|node| !network.denies(node, &own)), "a peer denies it");
 }

@@ -145,7 +145,7 @@ fn a_pool_that_has_vanished_is_in_doubt_until_a_replica_is_covered_or_the_operat
 /// W2027 and T1862.
 #[test]
 fn no_peer_vouches_for_what_remains_in_a_pool_that_is_aside_and_none_has_to_once_that_is_back() {
-    let mut run = Run::fed_by(OLD).restart(move_aside);
+    let mut run = Run::fed_by(OLD).restart(move_aside).restart(|_| {});
     run.admit(1..100);
     std::thread::sleep(Duration::from_millis(200));
     assert!(is_doubted(&mut run, &[OLD]));
