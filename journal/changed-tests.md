@@ -1407,3 +1407,4 @@ A second reader found those as strict, with one loss. Each story under T600 stop
 | `crowded_network_never_returns_from_a_power_cut` | It has left `OPEN`, with the same code (T1470). Only a comment of its scenario has changed | Stricter |
 | `OPEN` in `audit/cases/run` | It has five more cases, all of them new. No case that had to pass has entered it | As strict |
 | `QUICK` in `audit/cases/run` | It has ten more cases, and has lost none | Stricter |
+| The stories of `resting.rs` | Since N2045 no node leaves one of its few seeds, so their listeners have 11 slots for 12 seeds. `a_dialler_that_has_no_other_listener_stays_or_gets_in` then failed, which is T2049. It keeps its 32 slots and its limit, and the other listeners now stay there | Weaker. The form in which they leave is an expected failure |

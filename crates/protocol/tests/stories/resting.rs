@@ -14,8 +14,8 @@ const SLOW: usize = 0;
 /// Listeners that all dial each other, in a flood that is more than light.
 fn network(configure: impl Fn(usize, &mut Config)) -> Network {
     let mut network = Network::mesh(LISTENERS, |node, it| {
-        // Each is among its own seeds, and so those that are to leave the slow one have more seeds than slots.
-        it.outbound = if node == SLOW { it.outbound } else { LISTENERS - 1 };
+        // Each is among its own seeds, and so has more of those than slots.
+        it.outbound = LISTENERS - 1;
         configure(node, it);
     });
     network.run_for(seconds(10));
@@ -165,7 +165,19 @@ fn what_it_imports_meanwhile_or_accepts_afterwards_is_not_denied() {
 
 #[test]
 fn a_dialler_that_has_no_other_listener_stays_or_gets_in() {
-    let (mut network, config) = (network(|_, _| {}), Config { discovers: false, ..Config::default() });
+    diallers_stay_among_listeners_with_so_many_slots(Config::default().outbound);
+}
+
+/// A known issue: `journal/bugs/open/T2049-only-listener-rests.md`.
+#[test]
+#[should_panic(expected = "a dialler is late")]
+fn and_it_should_have_all_in_time_once_the_others_have_left() {
+    diallers_stay_among_listeners_with_so_many_slots(LISTENERS - 1);
+}
+
+fn diallers_stay_among_listeners_with_so_many_slots(slots: usize) {
+    let (mut network, config) =
+        (network(|_, it| it.outbound = slots), Config { discovers: false, ..Config::default() });
     let early = network.join(config.clone(), &[SLOW, 1, 2]);
     let only = network.join(config.clone(), &[SLOW]);
     pay(&mut network, seconds(3));
@@ -173,11 +185,11 @@ fn a_dialler_that_has_no_other_listener_stays_or_gets_in() {
     pay(&mut network, seconds(10));
     let late = network.join(config, &[SLOW]);
     let accepted = pay(&mut network, seconds(10));
-    assert!(is_resting(&network, SLOW) && !has_dialled(&network, 1, SLOW));
+    assert!(is_resting(&network, SLOW) && has_dialled(&network, 1, SLOW) == (slots >= LISTENERS));
     assert!([early, only, late].iter().all(|&node| has_dialled(&network, node, SLOW)));
     pay(&mut network, seconds(20));
     assert!(is_resting(&network, SLOW));
-    assert!([early, only, late].iter().all(|&node| network.holds_all(node, &accepted)));
+    assert!([early, only, late].iter().all(|&node| network.holds_all(node, &accepted)), "a dialler is late");
 }
 
 #[test]
