@@ -66,8 +66,9 @@ const LINE_SIZE = 83;
 /** They are no literals in imports, or a bundler would look for them. */
 const MODULES = ["node:child_process", "node:fs"];
 const { process } = globalThis as { process?: Process };
-/** After these errors, the next payment tries again. */
+/** After these errors, it is tried again. */
 const SHORTAGES: unknown[] = ["EMFILE", "ENFILE", "ENOMEM", "EAGAIN"];
+const RETRY_MS = 1000;
 /** By their places. A new roll is given all of them. */
 const ids: string[] = [];
 const free: number[] = [];
@@ -80,6 +81,9 @@ let roll: Roll | undefined;
 let isWhole = false;
 /** Where no sentinel can be started, payments go on without it. */
 let isHopeless = false;
+/** How many starts in a row have failed, and how many payments are to go by before the next. */
+let [failures, toSkip] = [0, 0];
+let isRetryDue = false;
 
 // Before 20.16, Node.js only has imports, which are done before any node can have answered.
 if (process?.stderr && !process.getBuiltinModule) {
@@ -95,7 +99,8 @@ if (process?.stderr && !process.getBuiltinModule) {
 export function enter(id: string): number {
   const place = free.pop() ?? ids.length;
   write(place, id);
-  if (!isWhole) renew();
+  if (toSkip > 0) toSkip--;
+  else if (!isWhole) renew();
   return place;
 }
 
@@ -172,13 +177,32 @@ function rollInAPipe(spawner: Spawner): Roll | undefined {
 
 /** Returns its input. If it fails, Node.js says only later why. */
 function start(spawner: Spawner, script: string, output: number | "ignore"): Pipe | undefined {
-  const child = spawner.spawn("/bin/sh", ["-c", script], { stdio: ["pipe", output, "inherit"] });
+  let child: ReturnType<Spawner["spawn"]> | undefined;
+  try {
+    child = spawner.spawn("/bin/sh", ["-c", script], { stdio: ["pipe", output, "inherit"] });
+  } finally {
+    if (child?.pid === undefined) backOff();
+  }
   child.on("error", (error) => {
     isHopeless ||= !isShortage(error);
   });
   child.stdin?.on("error", () => {});
   for (const it of [child, child.stdin]) it?.unref();
-  return child.pid === undefined ? undefined : child.stdin;
+  if (child.pid === undefined) return undefined;
+  [failures, toSkip] = [0, 0];
+  return child.stdin;
+}
+
+/** A start costs a fork and a copy of all IDs. So the next waits for twice as many payments as the last, or for a timer. */
+function backOff(): void {
+  toSkip = 2 ** failures++ - 1;
+  if (isRetryDue) return;
+  isRetryDue = true;
+  const timer: unknown = setTimeout(() => {
+    [toSkip, isRetryDue] = [0, false];
+    if (ids.some(Boolean)) renew();
+  }, RETRY_MS);
+  (timer as Partial<Handle>).unref?.();
 }
 
 function isShortage(error: unknown): boolean {
