@@ -9,9 +9,8 @@ import subprocess
 import sys
 
 import packages
-from harness import CONTROL, Node, isolate, need, run, say
+from harness import CONTROL, Node, need, say
 
-isolate()
 COUNT = 5000
 node = Node("node").start()
 PROGRAM = f"""
@@ -33,9 +32,9 @@ for (const it of await Promise.allSettled(submissions.map((it) => it.result))) {
 console.log(JSON.stringify({{ took, files, endings }}));
 """
 project = packages.typescript()
-if not CONTROL:
-    run("mount --bind /dev/null /bin/sh")
-done = subprocess.run(["node", "--input-type=module", "-e", PROGRAM], cwd=project, capture_output=True, text=True, timeout=200, check=False)
+HIDE = "" if CONTROL else "mount --bind /dev/null /bin/sh && "
+command = ["unshare", "-Urm", "sh", "-c", HIDE + 'exec node --input-type=module -e "$0"', PROGRAM]
+done = subprocess.run(command, cwd=project, capture_output=True, text=True, timeout=200, check=False)
 need(done.stdout, done.stderr[-1000:])
 say(outcome := json.loads(done.stdout))
 sys.exit(outcome["took"] > 3000 or outcome["endings"] != {"accepted": COUNT})
