@@ -137,3 +137,18 @@ Sixteen machines are the smallest fleet on which the earlier runs failed, so the
 
 1. Do 1,280 nodes that start in common, without `--grown`, answer reads?
 2. Does a machine that loses power catch up, and do the others go on answering meanwhile?
+
+These are single runs of `86889531` with thin LTO, on 16 machines of 8 cores, with 1,280 nodes and 32 links. Thirteen nodes are killed in each. They took 13 core-hours. Rented machines differ in speed by up to half, so the earlier runs are only a guide.
+
+    part.sh twenty-thousand 71 $HOST $DISK $RESULTS --nodes 1280 --rate 1000 --set fault.0.count=13 --seed 71
+
+| Run | tx/s | A machine loses power | p99 | Overhead | 404s; digests | Back after the fault | Before, with `--grown` |
+|---|---|---|---|---|---|---|---|
+| 70 | 1,000 | No | 1.16 s | **10.4 B** | **97%; 93%** | 2.2 s | |
+| 71. Overloaded | 1,000 | For 4 s | 1.61 s | **12.4 B** | **86%; 82%** | 6.4 s | Run 63: 1.72 s, 86%; 89%, 6.6 s |
+| 72. Overloaded | 2,000 | For 3 s | 2.35 s | **8.6 B** | **72%; 72%** | 9.1 s | Run 61: 21.8 s, 21%; 38%, 11.8 s |
+
+Every payment reached every node, no OK was lost in 199 restarts, and no answer was wrong. **All three fail,** on overhead and on reads.
+
+1. **Yes, a common start ends,** and the network then answers about as many reads as one that was grown.
+2. **The machine catches up, but the others refuse meanwhile:** 14 to 28% of the whole run's reads. That is not traced. A node that is starting does not rest.
